@@ -1,0 +1,48 @@
+//! Why a gateway turns a transaction down.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// A refusal means that this submission will not be ordered.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("the bytes are not one whole transaction")]
+    Malformed,
+    #[error("the transaction's version is not 1")]
+    UnknownVersion,
+    #[error("the payload is larger than 128 KiB")]
+    PayloadTooLarge,
+    #[error("the transaction is for another chain")]
+    WrongChain,
+    #[error("the sender's signature is wrong")]
+    BadSignature,
+    #[error("the expiry slot has passed")]
+    Expired,
+    #[error("the expiry slot is more than 60 s ahead")]
+    ExpiryTooFar,
+    #[error("the gateway has too many transactions waiting")]
+    Overloaded,
+    #[error("too much of the log is waiting for the base ledger")]
+    BacklogFull,
+    #[error("the published schedule has run out")]
+    ScheduleEnded,
+    #[error("the gateway is starting, stopping, behind or cut off; try another")]
+    Unavailable,
+    #[error("this node is not a gateway")]
+    NotAGateway,
+}
+
+impl Refusal {
+    /// When the same transaction is worth sending here again, if ever.
+    pub fn retry_after_ms(self) -> Option<u64> {
+        match self {
+            Refusal::Overloaded => Some(100),
+            Refusal::Unavailable => Some(250),
+            Refusal::BacklogFull | Refusal::ScheduleEnded => Some(2_000),
+            _ => None,
+        }
+    }
+}

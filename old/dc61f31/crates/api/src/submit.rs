@@ -1,0 +1,197 @@
+//! `tw_submit`, and the steps that it shares with the binary stream.
+
+use std::time::Duration;
+
+use tidewater_client::wire::{At, Cause, RpcError, fits_a_claim};
+use tidewater_protocol::{Client, Submission, Ticket};
+use tidewater_rules::{Level, Promise, Refusal, Transaction};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
+
+use crate::{
+    admission::{Verdict, act_on},
+    answers::{Reply, Session, Sink},
+    jsonrpc::{Message, Work, to_json},
+    listener::Peer,
+    methods::Call,
+    novelty::turn_away,
+    reads::{MAX_WAIT_MS, wait_time},
+    server::Server,
+};
+
+/// An arrival up to this size is checked where it was read, which holds that thread for under a millisecond.
+const INLINE_COUNT: usize = 32;
+const INLINE_BYTES: usize = 256 * 1024;
+/// A bad signature costs as much to find as this many good ones do to check.
+const BAD_SIGNATURE_COST: u64 = 16;
+
+fn is_small(transactions: &[Transaction]) -> bool {
+    transactions.len() <= INLINE_COUNT && transactions.iter().map(|t| t.bytes().len()).sum::<usize>() <= INLINE_BYTES
+}
+
+fn take_out<T>(items: &mut Vec<T>, refused: &[(usize, Refusal)]) -> impl Iterator<Item = T> {
+    let (mut refused, mut places) = (refused.iter().peekable(), 0..);
+    items.extract_if(.., move |_| {
+        let place = places.next();
+        refused.next_if(|(refused, _)| Some(*refused) == place).is_some()
+    })
+}
+
+impl Server {
+    /// Hands the transactions that passed their check to the node, and gives the place and fault of each other one.
+    pub fn hand_over<'a>(
+        &self,
+        peer_at: impl Fn(usize) -> &'a Peer,
+        checked: impl ExactSizeIterator<Item = (Ticket, (Transaction, Result<(), Refusal>))>,
+    ) -> Vec<(usize, Refusal)> {
+        let (count, mut refused) = (checked.len(), Vec::new());
+        let mut passed = Vec::with_capacity(count);
+        for (place, (ticket, (transaction, verdict))) in checked.enumerate() {
+            match verdict {
+                Ok(()) => {
+                    let peer = peer_at(place);
+                    passed.push(Submission { ticket, client: peer.client(), connection: peer.number, transaction });
+                }
+                Err(refusal) => refused.push((place, refusal)),
+            }
+        }
+        for (place, _) in refused.iter().filter(|(_, refusal)| *refusal == Refusal::BadSignature) {
+            peer_at(*place).quota.requests.spend(BAD_SIGNATURE_COST);
+        }
+        self.metrics.submitted(passed.len());
+        self.answers.recent.received(&passed);
+        if !passed.is_empty() {
+            self.submit(passed);
+        }
+        refused
+    }
+
+    fn submit(&self, submissions: Vec<Submission>) {
+        let (backend, answers) = (&*self.backend, &self.answers);
+        if let Some(admission) = &self.admission {
+            if let Err(refusal) = admission.offer(submissions.clone()) {
+                let unjudged = submissions.into_iter().map(|submission| (submission, Verdict::Refused(refusal)));
+                act_on(unjudged.collect(), backend, answers);
+            }
+        } else if let Err(refusal) = backend.submit(submissions.clone()) {
+            turn_away(&submissions, refusal, backend, answers);
+        }
+    }
+
+    /// Takes out those of one client's submissions that the node has no room for, before anything is spent on them.
+    pub fn screen<T>(
+        &self,
+        client: Client,
+        owners: &mut Vec<T>,
+        transactions: &mut Vec<Transaction>,
+    ) -> Vec<(T, Refusal)> {
+        if transactions.is_empty() || !self.answers.is_pressed() || self.answers.recent.gap.is_open() {
+            return Vec::new();
+        }
+        let refused = self.backend.screen(client, transactions);
+        if !refused.is_empty() {
+            self.answers.note_pressure();
+        }
+        take_out(transactions, &refused).for_each(drop);
+        take_out(owners, &refused).zip(refused.iter().map(|(_, refusal)| *refusal)).collect()
+    }
+
+    /// Reads a submission.
+    pub fn parse(&self, bytes: bytes::Bytes) -> Result<Transaction, Refusal> {
+        if self.identity.gateway { Transaction::parse(bytes) } else { Err(Refusal::NotAGateway) }
+    }
+}
+
+/// Checks the submissions among `messages` together, and hands them to the node in order.
+pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
+    let (server, mut started, mut transactions) = (&peer.server, Vec::new(), Vec::new());
+    for request in messages.iter_mut().flat_map(|message| &mut message.requests) {
+        let Work::Call(Call::Submit(submit)) = &request.work else { continue };
+        let default_ms = if submit.wait == Level::Settled { 60_000 } else { 10_000 };
+        let wait = wait_time(submit.timeout_ms.unwrap_or(default_ms));
+        let wait = wait.and_then(|wait| peer.quota.admit_submission(submit.transaction.0.len()).and(Ok(wait)));
+        match wait.and_then(|wait| Ok((wait, server.parse(submit.transaction.0.clone())?))) {
+            Ok((wait, transaction)) => {
+                let (level, (sender, replies)) = (submit.wait, mpsc::unbounded_channel());
+                let session = server.answers.open(Sink::Call(sender), level == Level::Signed);
+                let ticket = session.ticket(0);
+                transactions.push(transaction.clone());
+                request.work = Work::Waiting(Waiting { _session: session, replies, transaction, level, wait });
+                started.push((ticket, request));
+            }
+            Err(error) => request.work = Work::Failed(error),
+        }
+    }
+    for ((_, request), refusal) in server.screen(peer.client(), &mut started, &mut transactions) {
+        request.work = Work::Failed(refusal.into());
+    }
+    let verdicts;
+    if is_small(&transactions) {
+        verdicts = Transaction::check_each(&server.chain, &transactions);
+    } else {
+        (transactions, verdicts) = server.check_aside(transactions).await;
+    }
+    let checked = started.iter().map(|(ticket, _)| *ticket).zip(transactions.into_iter().zip(verdicts));
+    for (place, refusal) in server.hand_over(|_| peer, checked) {
+        started[place].1.work = Work::Failed(refusal.into());
+    }
+}
+
+pub(crate) struct Waiting {
+    _session: Session,
+    replies: mpsc::UnboundedReceiver<Reply>,
+    transaction: Transaction,
+    level: Level,
+    wait: Duration,
+}
+
+pub(crate) fn unknown(why: impl std::fmt::Display) -> RpcError {
+    RpcError::new(Cause::Unknown, format!("outcome unknown: {why}; ask for its outcome, or send the same bytes again"))
+}
+
+pub(crate) fn not_caught_up() -> RpcError {
+    let message = "outcome unknown: the gateway has not caught up since its start; try another";
+    let mut error = RpcError::new(Cause::Unknown, message);
+    error.data.retry_after_ms = Refusal::Unavailable.retry_after_ms();
+    error
+}
+
+impl Waiting {
+    /// The promise as JSON.
+    pub async fn finish(mut self, peer: &Peer) -> Result<Vec<u8>, RpcError> {
+        let promise = timeout_at(Instant::now() + self.wait, self.promise(peer)).await;
+        let promise = promise.map_err(|_| unknown("the wait has timed out"))??;
+        Ok(to_json(&promise))
+    }
+
+    async fn promise(&mut self, peer: &Peer) -> Result<Promise, RpcError> {
+        let id = self.transaction.id();
+        let promise = match self.replies.recv().await {
+            Some(Reply::Placed(placement, offsets)) => placement.promise(id, offsets[0].1),
+            Some(Reply::Found(_, index)) => Box::pin(peer.find_repeat(id, index)).await?,
+            Some(Reply::Refused(_, Refusal::Expired)) => {
+                Box::pin(peer.find_expired(id, self.transaction.fields().last_slot())).await?
+            }
+            Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
+            Some(Reply::NotAdmitted(_, reason)) => return Err(RpcError::not_admitted(&reason)),
+            Some(Reply::NoRoom(..)) => return Err(unknown("the gateway has no room for this repeat")),
+            Some(Reply::NotCaughtUp) => return Err(not_caught_up()),
+            None => return Err(unknown("the node is stopping")),
+        };
+        if promise.level() >= self.level {
+            return Ok(promise);
+        }
+        let at = At { index: promise.index, level: self.level, timeout_ms: MAX_WAIT_MS };
+        let mut winner = Box::pin(peer.await_promise(at)).await;
+        if matches!(&winner, Ok(Some(winner)) if !fits_a_claim(winner)) {
+            winner = Box::pin(peer.await_promise(At { level: Level::Settled, ..at })).await;
+        }
+        match winner {
+            Ok(Some(winner)) if winner.id == id => Ok(winner),
+            Ok(Some(_)) => Err(unknown("another entry has taken its position, and it may be ordered again")),
+            _ => Err(unknown("it was saved, but the evidence for more is not at hand")),
+        }
+    }
+}

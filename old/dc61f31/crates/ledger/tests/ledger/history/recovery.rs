@@ -1,0 +1,200 @@
+//! Lost, unreadable and hanging files cost no other file, and stop no job.
+
+use tempfile::TempDir;
+
+use super::*;
+
+/// After these Raft's log no longer has the first block, so a replay does not write that again.
+const SNAPSHOT_BLOCKS: u64 = 30;
+
+fn folders<const N: usize>() -> ([TempDir; N], [Location; N]) {
+    let dirs = [(); N].map(|()| tempfile::tempdir().unwrap());
+    let archives = dirs.each_ref().map(|dir| folder(dir.path()));
+    (dirs, archives)
+}
+
+impl Cluster {
+    fn history(&self, n: usize) -> HistoryStatus {
+        self.status(n).history.unwrap()
+    }
+
+    /// A lone replica that has stopped with three pieces, which its archives have too.
+    async fn stopped_before_pruning(archives: &[Location]) -> Cluster {
+        let mut cluster = with_archives(1, archives, u64::MAX).await;
+        let height = cluster.top();
+        cluster.until_archives(|archive| archive.height > height + SNAPSHOT_BLOCKS).await;
+        cluster.stop(0).await;
+        cluster
+    }
+}
+
+/// With no first block and no floor it skips to the mark, as after a long absence.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_skips_ahead_gives_the_archive_its_last_copies() {
+    let ([dir], archives) = folders();
+    let mut cluster = Cluster::stopped_before_pruning(&archives).await;
+    let (data, objects) = (cluster.data(0), cluster.objects(dir.path()));
+    fs::remove_dir_all(objects.join("pieces")).unwrap();
+    fs::remove_file(data.join("blocks/0/1")).and_then(|()| fs::write(data.join("floor"), "TWLG")).unwrap();
+    cluster.nodes[0].config.settings.scrub_bytes_per_s = 1;
+    cluster.start(0).await;
+    until(|| pieces(&data).is_empty()).await;
+    assert_eq!(pieces(&objects).len(), 3);
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_disk_skips_nothing_that_one_archive_has_never_had() {
+    let ([_first, second], archives) = folders();
+    fs::remove_file(second.path().join("tidewater-archive")).unwrap();
+    let mut cluster = with_archives(3, &archives, 0).await;
+    let height = cluster.top();
+    cluster.until_all(|history| history.archives[0].height > height + SNAPSHOT_BLOCKS).await;
+    cluster.replace(2).await;
+    assert_eq!((pieces(&cluster.data(2)).len(), cluster.history(2).pruned_height), (3, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_is_pruned() {
+    let (_dirs, archives) = folders::<1>();
+    let mut cluster = Cluster::stopped_before_pruning(&archives).await;
+    cluster.set_archives(&archives, 0);
+    cluster.nodes[0].disk.set_full(true);
+    cluster.start(0).await;
+    until(|| pieces(&cluster.data(0)).is_empty()).await;
+    // The floor was never written.
+    cluster.stop(0).await;
+    cluster.nodes[0].disk.set_full(false);
+    cluster.start(0).await;
+    cluster.settle().await;
+    cluster.pruned().await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archiving_goes_on_past_a_gap_which_stays_reported_across_a_restart() {
+    let ([dir, away], [archive, _]) = folders();
+    let mut cluster = with_archives(3, &[archive], 0).await;
+    cluster.pruned().await;
+    fs::rename(cluster.objects(dir.path()), away.path().join("lost")).unwrap();
+    cluster.settle().await;
+    cluster.pruned().await;
+    cluster.until_archives(|archive| archive.lacking_files >= 3 && archive.fault.is_none()).await;
+    until(|| cluster.data(1).join("lacking").exists()).await;
+    cluster.stop(1).await;
+    cluster.start(1).await;
+    let ArchiveStatus { height, lacking_files, .. } = cluster.history(1).archives[0];
+    assert!(height == 0 && lacking_files > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_is_not_called_whole_before_it_has_been_read() {
+    let (_dirs, archives) = folders::<1>();
+    let mut cluster = Cluster::stopped_before_pruning(&archives).await;
+    cluster.set_archives(&archives, 0);
+    cluster.nodes[0].config.settings.scrub_bytes_per_s = 1;
+    cluster.start(0).await;
+    cluster.pruned().await;
+    assert!(cluster.history(0).archives[0].height <= 1);
+}
+
+/// A link to itself cannot be opened and can be replaced, like a file on a bad sector.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unreadable_piece_or_mark_is_written_again() {
+    let ([dir], archives) = folders();
+    let mut cluster = Cluster::stopped_before_pruning(&archives).await;
+    let objects = cluster.objects(dir.path());
+    let victims = [pieces(&objects).remove(0), objects.join("marks/1")];
+    for victim in &victims {
+        fs::remove_file(victim).and_then(|()| std::os::unix::fs::symlink(victim, victim)).unwrap();
+    }
+    cluster.set_archives(&archives, 0);
+    cluster.start(0).await;
+    cluster.pruned().await;
+    until(|| victims.iter().all(|victim| victim.is_file())).await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_has_missed_a_file_which_is_lost_for_good_becomes_ready() {
+    let ([dir], archives) = folders();
+    let mut cluster = with_archives(3, &archives, 0).await;
+    cluster.pruned().await;
+    cluster.stop(2).await;
+    let (objects, older) = (cluster.objects(dir.path()), pieces(&cluster.objects(dir.path())));
+    cluster.settle().await;
+    cluster.pruned().await;
+    pieces(&objects).iter().filter(|piece| !older.contains(piece)).for_each(|piece| fs::remove_file(piece).unwrap());
+    cluster.nodes[2].config.settings.keep_bytes = u64::MAX;
+    cluster.start(2).await;
+    cluster.all_ready().await;
+    cluster.until_archives(|archive| archive.lacking_files == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_is_served_from_one_archive_while_the_other_hangs() {
+    let (dirs, archives) = folders::<2>();
+    let mut cluster = with_archives(1, &archives, 0).await;
+    cluster.pruned().await;
+    let [first, second] = dirs.each_ref().map(|dir| pieces(&cluster.objects(dir.path())));
+    for piece in [&first[0], &second[1], &first[2]] {
+        fs::remove_file(piece).unwrap();
+        assert!(Command::new("mkfifo").arg(piece).status().unwrap().success());
+    }
+    cluster.check().await;
+}
+
+/// Below its floor a replica mends nothing, and release 0.4.0 deletes all.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_stays_below_a_piece_that_no_archive_takes() {
+    let ([dir], archives) = folders();
+    let mut cluster = Cluster::stopped_before_pruning(&archives).await;
+    let lost = cluster.objects(dir.path()).join("pieces");
+    fs::remove_dir_all(&lost).and_then(|()| fs::write(&lost, [])).unwrap();
+    cluster.set_archives(&archives, 0);
+    cluster.start(0).await;
+    let height = cluster.top();
+    cluster.until_archives(|archive| archive.fault.is_some() && archive.copied_height > height + 10).await;
+    let first = cluster.client.block_for(Cursor::Index(0)).await.unwrap().unwrap();
+    assert!(cluster.history(0).pruned_height < first.value.height);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_blocks_hide_no_entry_of_another_and_are_not_passed_over() {
+    let ([dir], archives) = folders();
+    let mut cluster = with_archives(1, &archives, u64::MAX).await;
+    let (client, mut blocks) = (cluster.client.clone().with_timeout(Duration::from_secs(60)), Vec::new());
+    // Two more, each after some empty blocks.
+    for _ in 0..2 {
+        let height = cluster.top();
+        until(|| cluster.top() > height + 2).await;
+        cluster.settle().await;
+    }
+    for index in [10, 15, 20] {
+        blocks.push(client.block_for(Cursor::Index(index)).await.unwrap().unwrap().value);
+    }
+    let [before, lost, after] = blocks[..] else { unreachable!() };
+    cluster.set_archives(&archives, 0);
+    cluster.restart(0).await;
+    cluster.until_all(|history| history.pruned_height > after.height + SNAPSHOT_BLOCKS).await;
+    let mut lose = async |heights: Vec<u64>| {
+        cluster.stop(0).await;
+        let folder = cluster.objects(dir.path()).join("blocks/0");
+        heights.iter().for_each(|height| fs::remove_file(folder.join(height.to_string())).unwrap());
+        cluster.start(0).await;
+        cluster.all_ready().await;
+    };
+    let height_for = async |cursor| client.block_for(cursor).await.unwrap().unwrap().value.height;
+    lose(vec![lost.height - 1, after.height - 1]).await;
+    assert_eq!(height_for(Cursor::after(before.tip.position)).await, lost.height);
+    lose(vec![lost.height]).await;
+    assert_eq!(
+        (height_for(Cursor::Index(14)).await, height_for(Cursor::Index(20)).await),
+        (before.height, after.height)
+    );
+    lose((lost.height + 1..after.height - 1).collect()).await;
+    assert_eq!(height_for(Cursor::Index(20)).await, after.height);
+    for cursor in [Cursor::Index(19), Cursor::after(before.tip.position)] {
+        assert!(client.clone().with_timeout(Duration::ZERO).block_for(cursor).await.is_err());
+    }
+}

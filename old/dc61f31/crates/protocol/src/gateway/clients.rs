@@ -1,0 +1,376 @@
+//! How a gateway's clients share its credit, and how much each may have waiting for it.
+//!
+//! What the credit does not cover is held here, in a queue for each client, and the queues are served evenly by bytes
+//! (start-time fair queueing). A client within its even share is never held, so it does not wait behind another's bytes.
+//! Past what the network can carry, a quick refusal is better than a late answer, so a queue has room for a limited wait.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map::Entry};
+
+use foldhash::HashMap;
+use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, PublicKey, Transaction};
+
+use super::allowance::{ADDRESS_BYTES_PER_S, Allowances};
+use crate::{Client, Moment, Span, Submission, context::MS};
+
+const MAX_WAITING: usize = 100_000;
+const MAX_WAITING_BYTES: usize = 48 << 20;
+/// A client is refused while its oldest has been held for this long, or it has as much held as an open window serves in
+/// that time. A refused user tries again, so refusing helps only when a backlog does not clear by itself.
+pub(super) const MAX_SOJOURN: Span = Span::from_ms(1_000);
+/// A sender with fewer than this waiting is small. It gets twice the room, since a client may be a proxy for many.
+const SMALL: usize = 16;
+
+/// An address's window is its rate for a trip, and for this long at least.
+const LEAST_TRIP: Span = Span::from_ms(25);
+
+/// How many bytes may be in flight.
+#[derive(Clone, Copy)]
+pub(super) struct Windows {
+    all_bytes: usize,
+    address_bytes: usize,
+}
+
+impl Windows {
+    pub fn new(credit_bytes: usize, trip: Span) -> Windows {
+        let address_bytes = (ADDRESS_BYTES_PER_S * trip.max(LEAST_TRIP) / (1_000 * MS)) as usize;
+        Windows { all_bytes: credit_bytes, address_bytes }
+    }
+
+    fn of(&self, client: Client) -> usize {
+        match client {
+            Client::Trusted(_) => usize::MAX,
+            Client::Address(_) | Client::Gateway(_) => self.address_bytes,
+        }
+    }
+}
+
+/// The most that is in flight with this much credit, when clients within their shares come on top of a full window.
+///
+/// Nothing follows a transaction that dwarfs a narrow credit. That uses up its stream's share of a turn, and what is still held
+/// can be refused.
+fn most_in_flight(credit_bytes: usize) -> usize {
+    2 * credit_bytes + if credit_bytes < MAX_PAYLOAD_BYTES / 4 { 0 } else { MAX_PAYLOAD_BYTES }
+}
+
+fn is_appeal(client: Client) -> bool {
+    matches!(client, Client::Gateway(_))
+}
+
+#[derive(Clone, Copy, Default)]
+struct Amount {
+    count: usize,
+    bytes: usize,
+}
+
+impl Amount {
+    fn add(&mut self, transaction: &Transaction) {
+        self.count += 1;
+        self.bytes += transaction.bytes().len();
+    }
+
+    fn remove(&mut self, transaction: &Transaction) {
+        self.count -= 1;
+        self.bytes -= transaction.bytes().len();
+    }
+}
+
+/// Some transactions, in all and by sender.
+#[derive(Default)]
+pub(super) struct Usage {
+    total: Amount,
+    by_sender: HashMap<PublicKey, usize>,
+}
+
+impl Usage {
+    pub fn add(&mut self, transaction: &Transaction) {
+        self.total.add(transaction);
+        *self.by_sender.entry(transaction.fields().sender()).or_default() += 1;
+    }
+
+    fn remove(&mut self, transaction: &Transaction) {
+        self.total.remove(transaction);
+        if let Entry::Occupied(mut count) = self.by_sender.entry(transaction.fields().sender()) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    fn of_sender(&self, transaction: &Transaction) -> usize {
+        self.by_sender.get(&transaction.fields().sender()).copied().unwrap_or(0)
+    }
+}
+
+/// A client that has something held or in flight.
+#[derive(Default)]
+struct Account {
+    /// Each with the time at which it came.
+    held: VecDeque<(Moment, Submission)>,
+    /// What is held and what is in flight, together.
+    waiting: Amount,
+    in_flight_bytes: usize,
+    /// Its place among the queues, which each byte that leaves its own moves back.
+    turn: u64,
+    /// It has been refused since its queue began.
+    has_overflowed: bool,
+}
+
+/// How fast the queues are served when nothing is congested.
+#[derive(Clone, Copy)]
+pub(super) struct Service {
+    pub windows: Windows,
+    pub trip: Span,
+    /// When the whole log last stood still. Until that ends, transactions wait for the takeover rather than be refused.
+    pub stalled_at: Moment,
+}
+
+#[derive(Default)]
+pub(super) struct Clients {
+    accounts: HashMap<Client, Account>,
+    /// The clients that have something held, by their turns. One whose own window is full is out until it has room.
+    turns: BTreeSet<(u64, Client)>,
+    /// How often each client has each transaction held.
+    names: BTreeMap<(Predecessor, Client), usize>,
+    /// The clients that must send nothing now, since it would overtake an orphan of theirs.
+    held_up: BTreeSet<Client>,
+    /// The turn that was served last.
+    turn: u64,
+    /// How many clients have something held.
+    holding: usize,
+    waiting: Usage,
+    in_flight_bytes: usize,
+    /// The part of that which other gateways have appealed.
+    adopted_bytes: usize,
+    allowances: Allowances,
+}
+
+impl Clients {
+    /// Gives their turns back to the addresses that have waited for their rate.
+    pub fn follow_time(&mut self, now: Moment) {
+        for client in self.allowances.advance(now) {
+            self.give_turn(client);
+        }
+    }
+
+    fn give_turn(&mut self, client: Client) {
+        if let Some(account) = self.accounts.get(&client).filter(|account| !account.held.is_empty()) {
+            self.turns.insert((account.turn, client));
+        }
+    }
+
+    /// Stops the queues of these clients, and lets all others go on.
+    pub fn hold_up(&mut self, clients: BTreeSet<Client>) {
+        std::mem::replace(&mut self.held_up, clients).into_iter().for_each(|client| self.give_turn(client));
+    }
+
+    pub fn holds(&self, name: Predecessor) -> bool {
+        self.names.range((name, Client::Address(0))..).next().is_some_and(|((held, _), _)| *held == name)
+    }
+
+    pub fn holds_for(&self, client: Client, name: Predecessor) -> bool {
+        self.names.contains_key(&(name, client))
+    }
+
+    pub fn deadline(&self) -> Moment {
+        self.allowances.deadline()
+    }
+
+    /// How many transactions are held or in flight.
+    pub fn waiting(&self) -> usize {
+        self.waiting.total.count
+    }
+
+    pub fn in_flight_bytes(&self) -> usize {
+        self.in_flight_bytes
+    }
+
+    /// Here and below, `ahead` is what the client will add first.
+    pub fn is_small(&self, transaction: &Transaction, ahead: &Usage) -> bool {
+        self.waiting.of_sender(transaction) + ahead.of_sender(transaction) < SMALL
+    }
+
+    pub fn has_room_for(
+        &self,
+        now: Moment,
+        client: Client,
+        new: &Transaction,
+        ahead: &Usage,
+        service: Service,
+    ) -> bool {
+        let account = self.accounts.get(&client);
+        let own = account.map(|account| account.waiting).unwrap_or_default();
+        // No client gets more of the memory than stays free, so many get equal shares, and one such share is left.
+        let fits = |part: fn(&Amount) -> usize, limit: usize| {
+            part(&own) + part(&self.waiting.total) + 2 * part(&ahead.total) < limit
+        };
+        if !fits(|amount| amount.count, MAX_WAITING) || !fits(|amount| amount.bytes, MAX_WAITING_BYTES) {
+            return false;
+        }
+        let max_sojourn = if self.is_small(new, ahead) { 2 * MAX_SOJOURN } else { MAX_SOJOURN };
+        let oldest = account.and_then(|account| account.held.front());
+        let sojourn = oldest.map_or(Span::ZERO, |(came_at, _)| now.since(service.stalled_at.max(*came_at)));
+        let share = service.windows.all_bytes / (self.holding + usize::from(oldest.is_none()));
+        let held_bytes = own.bytes - self.in_flight_of(client) + ahead.total.bytes;
+        let is_short = held_bytes as u64 * service.trip <= share.min(service.windows.of(client)) as u64 * max_sojourn;
+        service.stalled_at == now || (sojourn <= max_sojourn && is_short)
+    }
+
+    pub fn note_overflow(&mut self, client: Client) {
+        self.accounts.entry(client).and_modify(|account| account.has_overflowed = true);
+    }
+
+    pub fn has_overflowed(&self, client: Client) -> bool {
+        self.accounts.get(&client).is_some_and(|account| account.has_overflowed && !account.held.is_empty())
+    }
+
+    /// Whether `client` can send more and still leave new transactions a quarter of the credit.
+    pub fn has_spare_credit(&self, client: Client, ahead: &Usage, credit_bytes: usize) -> bool {
+        self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
+            && self.used_bytes(client) + ahead.total.bytes < credit_bytes / 4 * 3
+    }
+
+    /// How much of the credit is taken, for `client`. Appeals get what its own clients leave, and take nothing from them.
+    fn used_bytes(&self, client: Client) -> usize {
+        self.in_flight_bytes - if is_appeal(client) { 0 } else { self.adopted_bytes }
+    }
+
+    fn in_flight_of(&self, client: Client) -> usize {
+        self.accounts.get(&client).map_or(0, |account| account.in_flight_bytes)
+    }
+
+    /// The last transaction may overhang, or the largest ones would use only half of the window.
+    fn has_own_room(&self, client: Client, windows: Windows) -> bool {
+        self.in_flight_of(client) < windows.of(client)
+            && self.allowances.allows(client)
+            && !self.held_up.contains(&client)
+    }
+
+    fn fits_common_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
+        let has_turn = self.turns.first().is_none_or(|(_, first)| *first == client);
+        let is_within_share = (self.in_flight_of(client) + bytes) * (self.holding + 1) <= windows.all_bytes;
+        let used_bytes = self.used_bytes(client);
+        (has_turn && used_bytes < windows.all_bytes)
+            || (is_within_share && used_bytes < most_in_flight(windows.all_bytes))
+    }
+
+    /// Whether a transaction may be sent now.
+    pub fn covers(&self, client: Client, transaction: &Transaction, windows: Windows) -> bool {
+        let bytes = transaction.bytes().len();
+        self.has_own_room(client, windows) && self.fits_common_window(client, bytes, windows)
+    }
+
+    /// Holds a submission, or gives it back if it may be sent at once.
+    pub fn hold_unless_covered(&mut self, now: Moment, submission: Submission, windows: Windows) -> Option<Submission> {
+        self.follow_time(now);
+        let client = submission.client;
+        let is_first = self.accounts.get(&client).is_none_or(|account| account.held.is_empty());
+        if is_first && self.covers(client, &submission.transaction, windows) {
+            self.allowances.spend(client, submission.transaction.bytes().len());
+            return Some(submission);
+        }
+        let account = self.accounts.entry(client).or_default();
+        if is_first {
+            (account.turn, account.has_overflowed) = (account.turn.max(self.turn), false);
+            self.turns.insert((account.turn, client));
+            self.holding += 1;
+        }
+        account.waiting.add(&submission.transaction);
+        self.waiting.add(&submission.transaction);
+        *self.names.entry(((&submission.transaction).into(), client)).or_default() += 1;
+        account.held.push_back((now, submission));
+        None
+    }
+
+    /// Takes out the next held submission, if the windows cover it.
+    pub fn release(&mut self, windows: Windows) -> Option<Submission> {
+        loop {
+            let (turn, client) = *self.turns.first()?;
+            let bytes = self.accounts.get(&client)?.held.front()?.1.transaction.bytes().len();
+            if !self.has_own_room(client, windows) {
+                self.turns.pop_first();
+                continue;
+            }
+            if !self.fits_common_window(client, bytes, windows) {
+                return None;
+            }
+            self.turns.pop_first();
+            self.turn = self.turn.max(turn);
+            let account = self.accounts.get_mut(&client)?;
+            let (_, submission) = account.held.pop_front()?;
+            account.turn = self.turn + bytes as u64;
+            self.holding -= usize::from(account.held.is_empty());
+            self.end_hold(&submission);
+            self.allowances.spend(client, bytes);
+            return Some(submission);
+        }
+    }
+
+    /// Takes out all that came before `moment` and is still held.
+    pub fn take_held_before(&mut self, moment: Moment) -> Vec<Submission> {
+        let mut taken = Vec::new();
+        for (client, account) in self.accounts.iter_mut().filter(|(_, account)| !account.held.is_empty()) {
+            let count = account.held.partition_point(|(came_at, _)| *came_at < moment);
+            taken.extend(account.held.drain(..count).map(|(_, submission)| submission));
+            if account.held.is_empty() {
+                self.turns.remove(&(account.turn, *client));
+                self.holding -= 1;
+            }
+        }
+        // The map's order differs from run to run, and the answers' must not.
+        taken.sort_by_key(|submission| submission.client);
+        taken.iter().for_each(|submission| self.end_hold(submission));
+        taken
+    }
+
+    fn end_hold(&mut self, Submission { client, transaction, .. }: &Submission) {
+        let key = (transaction.into(), *client);
+        let left = self.names.remove(&key).map_or(0, |count| count - 1);
+        self.names.extend((left > 0).then_some((key, left)));
+        self.end_wait(*client, transaction, 0);
+    }
+
+    /// A transaction of `client` is in flight from now on.
+    pub fn sent(&mut self, client: Client, transaction: &Transaction) {
+        let account = self.accounts.entry(client).or_default();
+        account.waiting.add(transaction);
+        account.in_flight_bytes += transaction.bytes().len();
+        self.in_flight_bytes += transaction.bytes().len();
+        self.adopted_bytes += if is_appeal(client) { transaction.bytes().len() } else { 0 };
+        self.waiting.add(transaction);
+    }
+
+    /// One that was in flight goes to no leader for now. It keeps its room, and takes no credit.
+    pub fn parked(&mut self, client: Client, transaction: &Transaction) {
+        let bytes = transaction.bytes().len();
+        self.accounts.entry(client).and_modify(|account| account.in_flight_bytes -= bytes);
+        self.in_flight_bytes -= bytes;
+        self.give_turn(client);
+    }
+
+    /// One that was parked waits no longer.
+    pub fn unparked(&mut self, client: Client, transaction: &Transaction) {
+        self.end_wait(client, transaction, 0);
+    }
+
+    /// One that was in flight has been saved or refused.
+    pub fn resolved(&mut self, client: Client, transaction: &Transaction) {
+        self.end_wait(client, transaction, transaction.bytes().len());
+    }
+
+    fn end_wait(&mut self, client: Client, transaction: &Transaction, in_flight_bytes: usize) {
+        let Entry::Occupied(mut entry) = self.accounts.entry(client) else { return };
+        let account = entry.get_mut();
+        account.waiting.remove(transaction);
+        account.in_flight_bytes -= in_flight_bytes;
+        if !account.held.is_empty() {
+            self.turns.insert((account.turn, client));
+        }
+        if account.waiting.count == 0 {
+            entry.remove();
+        }
+        self.in_flight_bytes -= in_flight_bytes;
+        self.adopted_bytes -= if is_appeal(client) { in_flight_bytes } else { 0 };
+        self.waiting.remove(transaction);
+    }
+}

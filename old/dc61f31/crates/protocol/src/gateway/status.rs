@@ -1,0 +1,123 @@
+//! What a gateway tells its operator.
+
+use tidewater_rules::Slot;
+use tidewater_safety::{Objection, Voter};
+
+use super::{Gateway, Standing, carriage, impasse, listing, rejoin, roster::ALIVE_FOR};
+use crate::{
+    Remedy, Status,
+    context::MS,
+    node::{BEHIND, Base},
+};
+
+impl Gateway {
+    /// The last slot in which, as far as it has heard, any gateway can have signed.
+    fn highest_wish(&self, Base { ctx, chain, .. }: &Base) -> Slot {
+        let (own, wishes) = match &self.standing {
+            Standing::Voting(voter) => {
+                (voter.votes().wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
+            }
+            Standing::Rejoining { rejoin, votes, .. } => {
+                let own = rejoin.believed(ctx, votes.as_ref());
+                (own.unwrap_or_else(|| rejoin.forgotten(ctx, &self.roster, chain.running())), rejoin.wishes())
+            }
+        };
+        // A gateway without a record may stay out until all that it can have forgotten is signed off.
+        let forgotten = self.roster.forgotten().unwrap_or_default().min(ctx.schedule.end_slot() - 1);
+        // Operators sign this slot off for good, and nothing runs up to it, so no mere wish may put it far ahead.
+        let credible = rejoin::credible(ctx, &self.roster, wishes.clone()).max(ctx.ordered_below().saturating_sub(1));
+        wishes.into_iter().filter(|wish| *wish <= credible).fold(own.max(forgotten).max(chain.running()), Slot::max)
+    }
+
+    /// What a chain waits for after a sign-off of all that was published.
+    fn awaited_schedule(&self, Base { ctx, .. }: &Base) -> Option<(String, Remedy)> {
+        (self.voter()?.votes().signed_off_below >= self.roster.end_slot(ctx))
+            .then(|| ("the ledger to publish the slots after those that were signed off".into(), Remedy::Ledger))
+    }
+
+    /// What a chain that has stopped waits for, if no takeover can succeed without it.
+    fn impasse(&self, base: &Base, top: Slot) -> Option<(String, Remedy)> {
+        if let Some((missing, ordered)) = base.ctx.board.missing.as_ref().zip(base.ctx.board.ordered) {
+            let words =
+                format!("a node to bring {missing}, or for orders to give that up, in the sign-off of slot {ordered}");
+            return Some((words, Remedy::SignOff(ordered)));
+        }
+        let Some(voter) = self.voter().filter(|_| self.hears_quorum) else {
+            return Some((
+                format!("a quorum of gateways with their disks, to speak for slot {top}"),
+                Remedy::SignOff(top),
+            ));
+        };
+        let unresolved = impasse::unresolved(base, &self.roster, voter, top, Slot(0), false);
+        if unresolved.is_none() && base.ctx.needs_rules_for_tail(&base.chain) {
+            return Some((Objection::NeedsRules.awaited().into(), Remedy::Adoption));
+        }
+        let words = impasse::find(base, &self.roster, voter, top)?;
+        Some((words, unresolved.map_or(Remedy::SignOff(base.chain.running()), Remedy::from)))
+    }
+
+    /// What it waits for in words, and what would end that. The chain has `stopped` if nothing becomes final.
+    fn wait(&self, base: &Base, status: &Status, stopped: bool) -> Option<(String, Remedy)> {
+        let (ctx, idle) = (&base.ctx, base.ctx.since(base.chain.progress_at));
+        if ctx.disk().awaits_ledger() {
+            return Some(("the ledger, to agree to the move of this gateway's folder".into(), Remedy::Ledger));
+        }
+        if stopped
+            && let Some(impasse) = self.awaited_schedule(base).or_else(|| self.impasse(base, status.highest_wish))
+        {
+            return Some(impasse);
+        }
+        // A coming leader can hold a few late seals while the log grows. That is no reason to sign a slot off.
+        if let Some(words) = self.candidate.waiting_for.clone().filter(|_| idle > BEHIND) {
+            return Some((words, self.candidate.remedy));
+        }
+        let needs_ledger = |next: Slot| {
+            listing::is_narrow(ctx, &self.roster, next)
+                && self.roster.can_run(ctx, next, ctx.now.saturating_sub(ALIVE_FOR))
+                && !ctx.armed_slots().reaches(base.chain.running() + 1)
+        };
+        if idle > BEHIND && status.next_slot.is_some_and(needs_ledger) {
+            return Some((listing::AWAITED.into(), Remedy::Ledger));
+        }
+        (idle > 6 * BEHIND).then(|| {
+            if self.roster.is_past_schedule(ctx, status.next_slot.unwrap_or(base.chain.running())) {
+                ("the ledger to publish more of the schedule".into(), Remedy::Ledger)
+            } else {
+                ("a leader and enough witnesses that are up, fit and in reach of each other".into(), Remedy::Gateways)
+            }
+        })
+    }
+
+    pub fn describe(&self, base: &Base, status: &mut Status) {
+        let (ctx, running) = (&base.ctx, base.chain.running());
+        status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
+        status.highest_wish = self.highest_wish(base);
+        let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
+        status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
+        status.pending = self.outbox.clients.waiting() + self.successors.len();
+        status.stand_in_ms = self.roster.stand_in_ms(ctx);
+        status.gateways_alive = ctx.schedule.epoch(running).map_or(0, |epoch| self.voters_in(base, epoch));
+        status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
+        status.busiest = carriage::busiest(ctx, &self.roster);
+        let stands_still = ctx.since(base.chain.progress_at) > BEHIND;
+        // A leader and its witnesses go on saving though no quorum is left to end their slot.
+        let stopped = stands_still || ctx.since(self.final_at) > 3 * BEHIND;
+        let (waiting_for, remedy) = self.wait(base, status, stopped).unzip();
+        status.waiting_for = waiting_for;
+        let waits = stopped && (status.waiting_for.is_some() || ctx.since(base.chain.progress_at) > 3 * BEHIND);
+        let misses_gateways = waits && remedy != Some(Remedy::Adoption);
+        status.attendance = self.attendance(base, misses_gateways.then_some(status.highest_wish));
+        status.attendance.remedy = remedy.unwrap_or_default();
+        let can_do_without = |slot: Slot| {
+            let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {
+                return true;
+            };
+            let others = duty.witnesses.into_iter().filter(|id| *id != me);
+            let since = ctx.now.saturating_sub(ALIVE_FOR);
+            duty.leader != me && others.filter(|id| self.roster.is_fit(*id, slot, since)).count() >= duty.rule.receipts
+        };
+        let known_to_all = self.draining_since.is_some_and(|since| ctx.since(since) > 100 * MS);
+        let free = self.rounds.leader().is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);
+        status.safe_to_stop = self.voter().is_none() || (known_to_all && free && status.pending == 0);
+    }
+}

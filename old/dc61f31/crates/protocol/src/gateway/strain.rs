@@ -1,0 +1,73 @@
+//! Whether this gateway is too weak to lead, by what it knows of itself.
+//!
+//! Every user waits for the leader, so the weakest one sets the slowest waits. A gateway whose machine stutters or whose
+//! line is thin therefore declines its turns until it has recovered. Only its own word passes it over. Neither measure is
+//! one that users can drive: both leave out what load does to a sound machine.
+
+use super::probe::{Outlook, Probe};
+use crate::{Event, Moment, Span, context::Context};
+
+/// The lateness is a mean over about this long. Any longer, and a leader that has just begun to stutter would keep its turn.
+const MEMORY: Span = Span::from_ms(1_000);
+/// The lateness is what stalls take of this much time.
+const LATENESS_IN: Span = Span::from_ms(50);
+/// A gateway stutters from this lateness on, if that is two and a half times the median gateway's. The slots of such leaders
+/// took two to five times as long as others (journal/where-the-wait-goes.md).
+const STUTTER: Span = Span::from_micros(2_500);
+/// A leader sends about this many bytes for each byte of the log.
+const LEADER_BYTES_PER_BYTE: u64 = 3;
+/// A line of 160 Mbit/s is never thin, whatever users send. A full line can measure a fifth below its rate, so one of 200 is safe.
+const AMPLE_BYTES_PER_S: u64 = 20_000_000;
+
+#[derive(Default)]
+pub(super) struct Strain {
+    pub probe: Probe,
+    /// The probe has found the line thin since the transport met its limit.
+    is_limit_confirmed: bool,
+    /// A sum that fades, as of `woken_at`.
+    stalled: Span,
+    woken_at: Moment,
+    reason: Option<&'static str>,
+}
+
+impl Strain {
+    /// See [`crate::Input::Stalled`].
+    pub fn woken(&mut self, now: Moment, stalled: Span) {
+        let since = now.since(std::mem::replace(&mut self.woken_at, now));
+        self.stalled = Span::from_micros(self.stalled.micros() * MEMORY / (MEMORY + since)) + stalled;
+    }
+
+    pub fn lateness(&self) -> Span {
+        self.stalled / (MEMORY / LATENESS_IN)
+    }
+
+    /// Why it declines to lead, if it does.
+    pub fn reason(&self) -> Option<&'static str> {
+        self.reason
+    }
+
+    /// Tries its line if its turn is near.
+    pub fn try_line(&mut self, ctx: &mut Context, outlook: &Outlook, log_bytes_per_s: u64) {
+        self.probe.poll(ctx, outlook, (log_bytes_per_s * LEADER_BYTES_PER_BYTE).min(AMPLE_BYTES_PER_S));
+    }
+
+    /// `usual_lateness` is the median gateway's. It takes more to begin declining than to go on, so that it does not waver.
+    pub fn judge(&mut self, ctx: &mut Context, usual_lateness: Span, log_bytes_per_s: u64) {
+        let declines = self.reason.is_some();
+        let bound = STUTTER.max(usual_lateness * 5 / 2);
+        let stutters = self.lateness() > if declines { bound * 2 / 3 } else { bound };
+        let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
+        // A line that is spared from its first cut on may never run full again, so the transport never gets sure of it.
+        let limit = ctx.line.limit_bytes_per_s;
+        self.is_limit_confirmed = limit.is_some() && (self.is_limit_confirmed || self.probe.finds_line_thin());
+        let rate = ctx.line.bytes_per_s.or(limit.filter(|_| self.is_limit_confirmed));
+        let is_thin = rate.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
+        let is_too_slow = is_thin || self.probe.finds_line_thin();
+        let reason =
+            if is_too_slow { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
+        if reason != self.reason {
+            self.reason = reason;
+            ctx.event(reason.map_or(Event::Recovered, |reason| Event::Declining { reason }));
+        }
+    }
+}

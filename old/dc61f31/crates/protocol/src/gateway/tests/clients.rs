@@ -1,0 +1,318 @@
+//! How clients share a gateway's credit and its room.
+
+use tidewater_rules::Refusal;
+
+use crate::{Moment, Span};
+
+use super::*;
+use crate::gateway::clients::{Clients, Service, Usage, Windows};
+
+const TRIP: Span = Span::from_ms(25);
+
+fn submission(client: Client, sender: GatewayId, payload_bytes: usize) -> Submission {
+    let chain = tidewater_rules::ChainId::new(tidewater_rules::Hash::ZERO);
+    let transaction = Transaction::sign(&chain, &key(sender), 0, Slot(9), &vec![0; payload_bytes]).unwrap();
+    Submission { ticket: 0, client, connection: 0, transaction }
+}
+
+/// Says whether it is sent at once.
+fn submit(clients: &mut Clients, submission: &Submission, windows: Windows) -> bool {
+    let covered = clients.hold_unless_covered(Moment::START, submission.clone(), windows);
+    covered.inspect(|sent| clients.sent(sent.client, &sent.transaction)).is_some()
+}
+
+/// Submits until there is no room, and says how many were taken.
+fn fill(clients: &mut Clients, now: Moment, new: &Submission, service: Service) -> usize {
+    let mut taken = 0;
+    while clients.has_room_for(now, new.client, &new.transaction, &Usage::default(), service) {
+        submit(clients, new, service.windows);
+        taken += 1;
+    }
+    taken
+}
+
+#[test]
+fn clients_get_equal_bytes_whatever_their_sizes_and_each_keeps_its_order() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
+    let kinds = [(0, 100), (1, 5_000), (2, 100_000)].map(|(n, bytes)| submission(Client::Trusted(n), 1, bytes));
+    let closed = Windows::new(0, TRIP);
+    for ticket in 0..20_000 {
+        kinds.iter().for_each(|kind| _ = submit(&mut clients, &Submission { ticket, ..kind.clone() }, closed));
+    }
+    let mut served = [0; 3];
+    while served[0] < 2_000_000 {
+        let next = clients.release(windows).unwrap();
+        let kind = kinds.iter().position(|kind| kind.client == next.client).unwrap();
+        assert_eq!(served[kind], next.ticket as usize * next.transaction.bytes().len());
+        served[kind] += next.transaction.bytes().len();
+    }
+    assert!(served.iter().all(|bytes| bytes.abs_diff(2_000_000) < 110_000), "{served:?}");
+}
+
+#[test]
+fn an_address_has_a_window_of_its_own_and_nobody_waits_behind_it() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(2 << 20, TRIP));
+    let hog = submission(Client::Address(0), 1, 100_000);
+    assert_eq!([(); 3].map(|()| submit(&mut clients, &hog, windows)), [true, true, false]);
+    assert!(clients.release(windows).is_none());
+    let proxy = submission(Client::Trusted(0), 1, 100_000);
+    assert_eq!([(); 3].map(|()| submit(&mut clients, &proxy, windows)), [true; 3]);
+    clients.resolved(hog.client, &hog.transaction);
+    assert!(clients.release(windows).is_some_and(|next| next.client == hog.client));
+}
+
+#[test]
+fn a_light_client_passes_a_full_window_and_full_queues() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
+    let service = Service { windows, trip: TRIP, stalled_at: Moment::START };
+    (0..5).for_each(|n| {
+        _ = fill(&mut clients, Moment::from_micros(1), &submission(Client::Address(n), 1, 1_000), service)
+    });
+    assert!(clients.in_flight_bytes() >= 64 << 10);
+    let light = submission(Client::Address(9), 1, 100);
+    assert!(clients.has_room_for(Moment::from_micros(1), light.client, &light.transaction, &Usage::default(), service));
+    assert!(submit(&mut clients, &light, windows));
+}
+
+#[test]
+fn appeals_neither_take_a_narrow_credit_from_clients_nor_pile_up_in_its_stream() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(10_000, TRIP));
+    for appeal in (0..63).flat_map(|n| [n; 8]).map(|n| submission(Client::Gateway(n), 1, 900)) {
+        if clients.covers(appeal.client, &appeal.transaction, windows) {
+            clients.sent(appeal.client, &appeal.transaction);
+        }
+    }
+    let adopted_bytes = clients.in_flight_bytes();
+    assert!((10_000..22_000).contains(&adopted_bytes), "{adopted_bytes}");
+    (0..40).for_each(|n| _ = submit(&mut clients, &submission(Client::Trusted(n / 10), 2, 900), windows));
+    assert!(clients.in_flight_bytes() >= adopted_bytes + 10_000);
+}
+
+/// The leader serves streams evenly, so what followed it would wait for the rest of the turn.
+#[test]
+fn nothing_is_forwarded_behind_a_transaction_that_dwarfs_the_credit() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(10_000, TRIP));
+    let large = submission(Client::Trusted(0), 1, 100_000);
+    assert!(submit(&mut clients, &large, windows));
+    assert!(!submit(&mut clients, &submission(Client::Trusted(1), 2, 100), windows));
+    clients.resolved(large.client, &large.transaction);
+    assert!(clients.release(windows).is_some());
+}
+
+#[test]
+fn a_queue_has_room_for_a_second_and_for_small_senders_two() {
+    let (mut clients, new) = (Clients::default(), submission(CLIENT, 1, 1_000));
+    let windows = Windows::new(100 * new.transaction.bytes().len(), TRIP);
+    let service = Service { windows, trip: TRIP, stalled_at: Moment::START };
+    // One trip in flight, and forty held.
+    assert_eq!(fill(&mut clients, Moment::from_micros(1), &new, service), 4_101);
+    assert_eq!(fill(&mut clients, Moment::from_micros(1), &submission(CLIENT, 2, 1_000), service), 16);
+    (0..3_000).for_each(|_| drop(clients.release(Windows::new(2 << 20, TRIP))));
+    let has_room = |ms, stalled_ms| {
+        let service = Service { stalled_at: Moment::from_ms(stalled_ms), ..service };
+        clients.has_room_for(Moment::from_ms(ms), CLIENT, &new.transaction, &Usage::default(), service)
+    };
+    assert_eq!([has_room(900, 0), has_room(1_100, 0), has_room(1_100, 600)], [true, false, true]);
+}
+
+#[test]
+fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
+    let service = Service { windows, trip: TRIP, stalled_at: Moment::from_micros(5) };
+    let taken = [0, 1].map(|n| fill(&mut clients, service.stalled_at, &submission(Client::Address(n), 1, 0), service));
+    assert_eq!(taken, [50_000, 25_000]);
+}
+
+/// If it went into the queue, nothing would ever save it again.
+#[test]
+fn a_held_transaction_that_was_saved_through_another_gateway_is_answered() {
+    let mut rig = Rig::voting();
+    let all = rig.transactions(3, 100_000);
+    let submit = |(ticket, transaction)| Submission { ticket, client: Client::Address(0), connection: 0, transaction };
+    rig.gateway.admit(&mut rig.base, (0..).zip(all.clone()).map(submit).collect());
+    assert!(!rig.gateway.outbox.holds(&all[2].id()));
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all);
+    rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
+    rig.gateway.admit(&mut rig.base, Vec::new());
+    assert!(matches!(rig.base.ctx.outputs().pop(), Some(Output::Found { ticket: 2, index: 2 })));
+    assert_eq!(rig.gateway.outbox.clients.waiting(), 0);
+}
+
+#[test]
+fn a_stall_leaves_little_for_the_next_leader_to_be_sent_at_once() {
+    let mut rig = Rig::voting();
+    for (ticket, transaction) in (0..).zip(rig.transactions(2_000, 1_000)) {
+        rig.base.ctx.now += MS;
+        rig.gateway.admit(&mut rig.base, vec![Submission { ticket, client: CLIENT, connection: 0, transaction }]);
+    }
+    assert_eq!(rig.gateway.outbox.clients.waiting(), 2_000);
+    assert!(rig.gateway.outbox.clients.in_flight_bytes() < 128 << 10);
+}
+
+#[test]
+fn what_was_refused_gets_only_spare_credit() {
+    let mut rig = Rig::voting();
+    let all = rig.transactions(300, 1_000);
+    all[..2].iter().for_each(|transaction| rig.gateway.refused.insert(rig.base.ctx.now, &transaction.id()));
+    rig.base.chain.progress_at = rig.base.ctx.now;
+    for transaction in [0].into_iter().chain(2..200).chain([1, 200]).map(|n| all[n].clone()) {
+        rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 0, client: CLIENT, connection: 0, transaction }]);
+    }
+    assert_eq!([0, 1, 200].map(|n| rig.gateway.outbox.holds(&all[n].id())), [true, false, true]);
+}
+
+fn grow(rig: &mut Rig, after_ms: u64, slot: u64) {
+    rig.base.ctx.now += after_ms * MS;
+    let mut best = Certificate::clone(rig.base.chain.best());
+    best.header.header.slot = Slot(slot);
+    rig.base.chain.certify(&mut rig.base.ctx, Arc::new(best));
+    rig.base.chain.progress_at = rig.base.ctx.now;
+    rig.gateway.release_held(&mut rig.base);
+}
+
+/// Says how many are refused and how many still wait, once a turn in which the log grew for `growing_ms` has ended.
+fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
+    let mut rig = Rig::voting();
+    rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
+    let all = rig.transactions(110, 1_000);
+    let submit = |rig: &mut Rig, some: &[Transaction]| {
+        for transaction in some.iter().cloned() {
+            rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, connection: 0, transaction });
+        }
+    };
+    submit(&mut rig, &all[..100]);
+    grow(&mut rig, 5_000, 1);
+    submit(&mut rig, &all[100..]);
+    grow(&mut rig, growing_ms, 1);
+    grow(&mut rig, 3_000, 2);
+    let is_refusal = |output: &&Output| matches!(output, Output::Refused { refusal: Refusal::Overloaded, .. });
+    (rig.base.ctx.outputs().iter().filter(is_refusal).count(), rig.gateway.outbox.clients.waiting())
+}
+
+#[test]
+fn what_is_held_through_a_whole_turn_is_refused_and_a_stall_refuses_nothing() {
+    // Four are in flight, and ten came during the turn.
+    assert_eq!(after_a_turn_on_a_narrow_line(1_900), (96, 14));
+    assert_eq!(after_a_turn_on_a_narrow_line(700), (96, 14));
+    assert_eq!(after_a_turn_on_a_narrow_line(100), (0, 110));
+}
+
+#[test]
+fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
+    let mut rig = Rig::voting();
+    rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
+    let all = rig.transactions(100, 1_000);
+    for transaction in all.iter().cloned() {
+        rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, connection: 0, transaction });
+    }
+    grow(&mut rig, 1, 1);
+    grow(&mut rig, 900, 1);
+    rig.base.ctx.line.limit_bytes_per_s = None;
+    grow(&mut rig, 900, 2);
+    assert_eq!(all.iter().filter(|transaction| rig.gateway.outbox.holds(&transaction.id())).count(), 4);
+}
+
+/// If it were forwarded now, it would have only the next turn, and could not be refused any more.
+#[test]
+fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
+    let refused_after = |trip_ms: u64| {
+        let mut rig = Rig::voting();
+        rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
+        for transaction in rig.transactions(100, 1_000) {
+            rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, connection: 0, transaction });
+        }
+        let Context { core: Core { now, .. }, line, .. } = &mut rig.base.ctx;
+        for _sample in 0..2 {
+            *now += trip_ms * MS;
+            rig.gateway.outbox.credit.saved(*now, Slot(1), now.saturating_sub(trip_ms * MS), 4_000, line);
+        }
+        grow(&mut rig, 1, 1);
+        (1..=20).map(|step| 100 * step).find(|_| {
+            grow(&mut rig, 100, 1);
+            rig.gateway.outbox.clients.waiting() < 100
+        })
+    };
+    assert_eq!([25, 600, 1_400].map(refused_after), [2_000, 1_400, 1_000].map(Some));
+}
+
+/// What a gateway that takes nothing new answers to `transaction`, from its screen and then from its admission.
+fn answers_when_closed(rig: &mut Rig, transaction: &Transaction) -> (Vec<(usize, Refusal)>, Option<Output>) {
+    rig.gateway.hears_quorum = false;
+    rig.gateway.follow_chain(&mut rig.base);
+    rig.base.ctx.outputs().clear();
+    let screened = rig.gateway.screen(&rig.base, CLIENT, std::slice::from_ref(transaction));
+    rig.gateway.admit(
+        &mut rig.base,
+        vec![Submission { ticket: 7, client: CLIENT, connection: 0, transaction: transaction.clone() }],
+    );
+    (screened, rig.base.ctx.outputs().pop())
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_answers_a_repeat_from_its_log() {
+    let mut rig = Rig::voting();
+    let all = rig.transactions(3, 0);
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all[..2]);
+    rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
+    let (screened, answer) = answers_when_closed(&mut rig, &all[1]);
+    assert!(screened.is_empty() && matches!(answer, Some(Output::Found { index: 1, .. })), "{answer:?}");
+    assert_eq!(answers_when_closed(&mut rig, &all[2]).0, [(0, Refusal::Unavailable)]);
+}
+
+#[test]
+fn a_gateway_stands_by_an_answer_that_its_log_lacks() {
+    let mut rig = Rig::voting();
+    let all = rig.transactions(2, 0);
+    rig.gateway.admit(
+        &mut rig.base,
+        vec![Submission { ticket: 1, client: CLIENT, connection: 0, transaction: all[1].clone() }],
+    );
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all);
+    let placed = Message::Placed {
+        header: *fragment.header(),
+        first: 1,
+        ids: vec![all[1].id()],
+        path: fragment.tree().path(1..2),
+        taken: 1,
+        receipts: receipts.signatures.clone(),
+        later: Vec::new(),
+    };
+    rig.gateway.outbox.placed(&mut rig.base.ctx, &placed, false);
+    assert!(!rig.gateway.outbox.holds(&all[1].id()) && rig.base.chain.saved_len() == 0);
+    let (screened, answer) = answers_when_closed(&mut rig, &all[1]);
+    assert!(screened.is_empty() && matches!(answer, Some(Output::Found { index: 1, .. })), "{answer:?}");
+}
+
+#[test]
+fn what_a_gateway_has_forwarded_for_an_appeal_is_not_refused() {
+    let mut rig = Rig::voting();
+    let transaction = rig.transactions(1, 0).remove(0);
+    assert!(rig.gateway.outbox.adopt(&rig.base.ctx, rig.leader, transaction.clone()));
+    let (screened, answer) = answers_when_closed(&mut rig, &transaction);
+    assert!(screened.is_empty() && answer.is_none(), "{answer:?}");
+    assert!(rig.gateway.outbox.holds(&transaction.id()));
+}
+
+#[test]
+fn an_address_gets_its_rate_however_short_the_trip_is() {
+    for (trip_ms, payload_bytes) in [(1, 400), (5, 400), (10, 128 << 10)] {
+        let (mut clients, windows) = (Clients::default(), Windows::new(2 << 20, Span::from_ms(trip_ms)));
+        let hog = submission(Client::Address(0), 1, payload_bytes);
+        let bytes = hog.transaction.bytes().len();
+        let mut in_flight = (0..16_000_000 / bytes).filter(|_| submit(&mut clients, &hog, windows)).count();
+        let mut saved = 0;
+        for trip in 1..=2_000 / trip_ms {
+            saved += in_flight * bytes;
+            (0..in_flight).for_each(|_| clients.resolved(hog.client, &hog.transaction));
+            clients.follow_time(Moment::from_ms(trip * trip_ms));
+            in_flight = 0;
+            while let Some(next) = clients.release(windows) {
+                clients.sent(next.client, &next.transaction);
+                in_flight += 1;
+            }
+        }
+        assert!((10_000_000..11_200_000).contains(&saved), "{saved} bytes in 2 s at a trip of {trip_ms} ms");
+    }
+}

@@ -1,0 +1,5 @@
+//! The signature rule, and the decoders under damaged input.
+
+mod damage;
+mod versions;
+mod zip215;

@@ -1,0 +1,144 @@
+//! The file `synced`: how far the journal is on disk, and whether the folder is the one that the node last ran on.
+//!
+//! Every sync changes this file, so any backup that is put back has to replace or overwrite it. The file names its own
+//! [`Identity`], which neither leaves as it was.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_rules::Hash;
+
+use crate::{
+    DiskFile, Identity, Mode,
+    disk::is_lack_of_room,
+    folder::{Folder, optional, readable},
+    frame::Address,
+};
+
+/// The address and its checksum. Releases up to 0.2.0 wrote no more.
+const SHORT_BYTES: usize = 12;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Mark {
+    /// The journal has been synced at least this far.
+    pub synced: Address,
+    /// See [`tidewater_rules::Recovered::ticket`].
+    pub ticket: Option<Hash>,
+}
+
+/// What the file says, and whether it is the very file that was written.
+pub enum Found {
+    Original(Mark),
+    Copy(Mark),
+}
+
+pub fn checked<T: BorshSerialize>(value: &T) -> Vec<u8> {
+    let mut bytes = tidewater_rules::encode(value);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+pub fn if_whole<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    let (value, checksum) = bytes.split_last_chunk()?;
+    borsh::from_slice(value).ok().filter(|_| *checksum == crc32fast::hash(value).to_le_bytes())
+}
+
+pub struct MarkFile {
+    file: Arc<dyn DiskFile>,
+    identity: Identity,
+}
+
+impl MarkFile {
+    fn new(file: Arc<dyn DiskFile>) -> io::Result<MarkFile> {
+        file.reserve();
+        Ok(MarkFile { identity: file.identity()?, file })
+    }
+
+    /// It always has the same length, since it is written in place.
+    pub fn write(&self, Mark { synced, ticket }: Mark) -> io::Result<()> {
+        let rest = (ticket.is_some(), ticket.unwrap_or(Hash::ZERO), self.identity);
+        self.file.write_at(0, &[checked(&synced), checked(&rest)].concat())
+    }
+
+    /// A defragmenter frees the reserve. Says whether it had gone, and the file has to be written and synced again.
+    pub fn renew(&mut self) -> io::Result<bool> {
+        let has_changed = !self.identity.survives_in(&self.file.identity()?);
+        if has_changed {
+            *self = MarkFile::new(self.file.clone())?;
+        }
+        Ok(has_changed)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+}
+
+impl Folder {
+    /// `None` if the file is missing or damaged.
+    pub fn read_mark(&self) -> io::Result<Option<Found>> {
+        let bytes = readable(optional(self.disk.read(&self.mark())))?.unwrap_or_default();
+        let Some((short, rest)) = bytes.split_at_checked(SHORT_BYTES) else { return Ok(None) };
+        let Some(synced) = if_whole(short) else { return Ok(None) };
+        if rest.is_empty() {
+            return Ok(Some(Found::Original(Mark { synced, ..Mark::default() })));
+        }
+        let (ticket, is_own, written): (_, _, Identity) = match (if_whole(rest), if_whole::<(bool, bool, _)>(rest)) {
+            (Some((true, ticket, written)), _) => (Some(ticket), true, written),
+            (Some((false, _, written)), _) => (None, true, written),
+            // Release 0.3.0 noted whether the node had stopped, and whether it had started on a copy and not yet judged that.
+            (None, Some((_stopped, copied, written))) => (None, !copied, written),
+            (None, None) => return Ok(None),
+        };
+        let is_original = is_own && written.survives_in(&self.disk.open(&self.mark(), Mode::Read)?.identity()?);
+        let mark = Mark { synced, ticket };
+        Ok(Some(if is_original { Found::Original(mark) } else { Found::Copy(mark) }))
+    }
+
+    /// Whether a release up to 0.2.0 has written the file.
+    pub fn has_short_mark(&self) -> io::Result<bool> {
+        Ok(readable(optional(self.disk.read(&self.mark())))?.is_some_and(|bytes| bytes.len() == SHORT_BYTES))
+    }
+
+    /// A fresh copy is only in the kernel's memory. So this comes before the node relies on it, or makes the mark its own.
+    pub fn sync_unless_original(&self) -> io::Result<()> {
+        if matches!(self.read_mark()?, Some(Found::Original(_))) && !self.has_short_mark()? {
+            return Ok(());
+        }
+        match self.disk.sync_copy(&self.dir) {
+            Err(error) if is_lack_of_room(&error) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Replaces the file atomically. Says whether there was room for it, since a full disk must not keep a node from starting.
+    pub fn reset_mark(&self, mark: Mark) -> io::Result<bool> {
+        let replace = || {
+            let temporary = self.mark().with_added_extension("tmp");
+            // One that a backup has caught could otherwise come back with its own identity.
+            optional(self.disk.remove(&temporary))?;
+            let file = MarkFile::new(self.disk.open(&temporary, Mode::Write)?)?;
+            file.write(mark)?;
+            file.sync()?;
+            self.disk.rename(&temporary, &self.mark())?;
+            self.sync()
+        };
+        match replace() {
+            Err(error) if is_lack_of_room(&error) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// Leaves word that the journal may lack votes. The lack of a mark says so too, and needs no room.
+    pub fn mark_unknown_votes(&self) -> io::Result<()> {
+        if !self.reset_mark(Mark { synced: Address::MAX, ..Mark::default() })? {
+            optional(self.disk.remove(&self.mark()))?;
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    pub fn open_mark(&self) -> io::Result<MarkFile> {
+        MarkFile::new(self.disk.open(&self.mark(), Mode::Write)?)
+    }
+}

@@ -1,0 +1,88 @@
+//! What the adapter needs that is in no block. It lies in ethrex's store, so it is written in order with the blocks.
+
+use ethrex_common::H256;
+use ethrex_rpc::{RpcErr, utils::RpcRequest};
+use ethrex_storage::{Store, api::tables::MISC_VALUES, error::StoreError};
+use serde_json::{Value, json};
+
+use crate::reads::quantity;
+
+const DEPOSITS_KEY: &[u8] = b"tidewater/deposits";
+/// The last block whose skips are not noted. Release 0.4.0 noted none.
+const UNNOTED_KEY: &[u8] = b"tidewater/unnoted";
+/// Junk is free, so only the first of the blocks that skip a transaction are noted, and the last.
+const MAX_SKIPS: usize = 16;
+
+fn skipped_key(transaction: H256) -> Vec<u8> {
+    [b"tidewater/skips/", transaction.as_bytes()].concat()
+}
+
+fn skips(transaction: H256, store: &Store) -> Result<Vec<u64>, StoreError> {
+    let noted = store.read(MISC_VALUES, skipped_key(transaction))?.unwrap_or_default();
+    Ok(noted.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+}
+
+pub fn note_skipped(transactions: &[H256], block: u64, store: &Store) -> Result<(), StoreError> {
+    let note = |&hash: &H256| {
+        let earlier = skips(hash, store)?.into_iter().filter(|other| *other != block).take(MAX_SKIPS - 1);
+        Ok((skipped_key(hash), earlier.chain([block]).flat_map(u64::to_le_bytes).collect()))
+    };
+    store.write_batch(MISC_VALUES, transactions.iter().map(note).collect::<Result<_, StoreError>>()?)
+}
+
+/// `tw_skippedBy`: the numbers of the blocks that skipped a transaction. A rewind may have replaced some.
+pub fn skipped_by(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let [hash]: [H256; 1] = serde_json::from_value(json!(call.params))?;
+    Ok(json!(skips(hash, store)?))
+}
+
+/// `tw_offeredTo`: the number of the block that ran a transaction, or else of the last one that skipped it.
+pub async fn offered_to(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let [hash]: [H256; 1] = serde_json::from_value(json!(call.params))?;
+    match store.get_transaction_location(hash).await? {
+        Some((number, ..)) => Ok(quantity(number)),
+        None => match (skips(hash, store)?.pop(), unnoted_through(store)?) {
+            (None, Some(1..)) => Err(RpcErr::Internal("cannot tell until earlier blocks have been read again".into())),
+            (last, _) => Ok(last.map_or(Value::Null, quantity)),
+        },
+    }
+}
+
+/// `tw_unnotedThrough`.
+pub fn unnoted_through(store: &Store) -> Result<Option<u64>, StoreError> {
+    let noted = store.read(MISC_VALUES, UNNOTED_KEY.into())?;
+    Ok(noted.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes))
+}
+
+pub fn set_unnoted_through(block: u64, store: &Store) -> Result<(), StoreError> {
+    store.write(MISC_VALUES, UNNOTED_KEY.into(), block.to_le_bytes().into())
+}
+
+/// `tw_noteEarlier`: takes what was offered to each of the unnoted blocks after `parent`, and gives `parent`.
+pub async fn note_earlier(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let (parent, offered): (u64, Vec<Vec<H256>>) = serde_json::from_value(json!(call.params))?;
+    for (block, hashes) in Vec::from_iter((parent + 1..).zip(offered)).into_iter().rev() {
+        for hash in hashes {
+            let ran = store.get_transaction_location(hash).await?.is_some_and(|(number, ..)| number <= block);
+            let later = skips(hash, store)?;
+            if !ran && later.len() < MAX_SKIPS && !later.contains(&block) {
+                let note = [block].into_iter().chain(later).flat_map(u64::to_le_bytes).collect();
+                store.write(MISC_VALUES, skipped_key(hash), note)?;
+            }
+        }
+    }
+    set_unnoted_through(parent, store)?;
+    Ok(json!(parent))
+}
+
+/// `tw_keepDeposits`. Only the adapter knows what the value means.
+pub fn keep_deposits(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let [deposits]: [Value; 1] = serde_json::from_value(json!(call.params))?;
+    store.write(MISC_VALUES, DEPOSITS_KEY.into(), deposits.to_string().into())?;
+    Ok(Value::Null)
+}
+
+/// `tw_keptDeposits`.
+pub fn kept_deposits(store: &Store) -> Result<Value, RpcErr> {
+    Ok(serde_json::from_slice(store.read(MISC_VALUES, DEPOSITS_KEY.into())?.as_deref().unwrap_or(b"null"))?)
+}

@@ -1,0 +1,34 @@
+/** Tables whose changes are noted, so that they can be hashed block by block, and undone. */
+
+export interface Change {
+  table: Table<unknown>;
+  key: string;
+  old: unknown;
+}
+
+/** Takes back all changes but the first `length`. */
+export function undo(journal: Change[], length: number) {
+  for (const { table, key, old } of journal.splice(length).reverse()) table.put(key, old);
+}
+
+/** Values are never changed in place. */
+export class Table<V> {
+  readonly rows = new Map<string, V>();
+
+  constructor(private readonly journal: Change[]) {}
+
+  get(key: string): V | undefined {
+    return this.rows.get(key);
+  }
+
+  set(key: string, value: V | undefined) {
+    this.journal.push({ table: this, key, old: this.rows.get(key) });
+    this.put(key, value);
+  }
+
+  /** Changes a row without noting it. */
+  put(key: string, value: V | undefined) {
+    if (value === undefined) this.rows.delete(key);
+    else this.rows.set(key, value);
+  }
+}

@@ -1,0 +1,1 @@
+"""An independent check of Tidewater's promises, written from the documents alone."""

@@ -1,0 +1,333 @@
+//! `report.json`: the figures of the hosts' parts together.
+
+mod part;
+mod plot;
+mod sum;
+mod summary;
+mod trends;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+pub use part::{Findings, Part};
+use serde::Serialize;
+use sum::{add_up, judge};
+use tidewater_rules::Slot;
+
+use crate::{
+    check::Violations,
+    faults::History,
+    measure::{Histogram, SecondTally, Turn, turns},
+    observe::{HostLoad, Sizes, Stage, Traffic},
+    scenario::{Action, Scenario},
+    trace::Breakdown,
+};
+
+/// A gateway with fewer transactions has no p99 worth the name.
+const GATEWAY_SAMPLE: u64 = 1_000;
+
+#[derive(Debug, Serialize)]
+pub struct Percentiles {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub p999: Option<f64>,
+    pub max: Option<f64>,
+}
+
+impl From<&Histogram> for Percentiles {
+    fn from(histogram: &Histogram) -> Percentiles {
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| histogram.quantile_ms(quantile));
+        Percentiles { p50, p99, p999, max }
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct Second {
+    pub second: u64,
+    pub offered: u64,
+    pub saved: u64,
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub max: Option<f64>,
+    pub ever_refused: u64,
+    pub small_senders_p99: Option<f64>,
+    pub settle_p99_s: Option<f64>,
+    #[serde(flatten)]
+    pub sizes: Sizes,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FaultFired {
+    pub at_s: f64,
+    pub ended_s: Option<f64>,
+    pub action: Action,
+    pub target: String,
+    pub nodes: Vec<String>,
+    pub slot: Slot,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Cost {
+    pub nodes: usize,
+    pub mean_cores: f64,
+    pub max_cores: f64,
+    pub max_rss_mb: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct SmallSenders {
+    pub offered: u64,
+    pub saved: u64,
+    pub p99_ms: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FloorPercentiles {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub before: Percentiles,
+    pub beside: Percentiles,
+}
+
+/// One slot, and the waits of the transactions that it ordered.
+#[derive(Debug, Serialize)]
+pub struct SlotRow {
+    pub slot: Slot,
+    pub at_s: f64,
+    pub leader: String,
+    pub ordered: u64,
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub closed: bool,
+    pub takeover: bool,
+    pub duty_packets_per_s: Option<f64>,
+}
+
+/// docs/reference/lab.md describes the fields.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub violations: Violations,
+    pub stalled: bool,
+    pub offered: u64,
+    pub saved: u64,
+    pub settled: u64,
+    pub refused: u64,
+    pub unanswered: u64,
+    pub saved_ms: Percentiles,
+    pub handoff_p99_ms: Option<f64>,
+    pub worst_gateway_p99_ms: Option<f64>,
+    pub longest_gap_ms: Option<u64>,
+    pub settle_p99_s: Option<f64>,
+    pub follower_lag_p99_ms: Option<f64>,
+    pub proof_max_ms: Option<f64>,
+    pub faults_fired: usize,
+    pub takeovers: u64,
+    pub slashed: BTreeSet<String>,
+    pub compensated: u64,
+    pub floor_ms: FloorPercentiles,
+    pub slow_spell_s: Option<f64>,
+    pub turns_kept_percent: Option<f64>,
+    pub needless_takeovers: usize,
+    pub duty_packets_per_s: Option<f64>,
+    pub hog_saved_mbit_s: Option<f64>,
+    pub follower_wire_ratio: Option<f64>,
+    pub cpu_s_per_million: Option<f64>,
+    pub max_rss_mb: Option<f64>,
+    pub warnings: Vec<String>,
+    pub longest_gap_at_s: Option<f64>,
+    pub recovery_p99_ms: Vec<Option<f64>>,
+    pub retried: u64,
+    pub refusals: BTreeMap<String, u64>,
+    pub small_senders: SmallSenders,
+    pub saved_promises_lost: u64,
+    pub entries_checked: u64,
+    pub entries_from_ledger: u64,
+    pub follower_lag_ms: Percentiles,
+    pub send_lateness_ms: Percentiles,
+    pub cost: BTreeMap<&'static str, Cost>,
+    pub lab_cores: f64,
+    pub stages: BTreeMap<String, Stage>,
+    pub network: BTreeMap<String, Traffic>,
+    pub line_drops: u64,
+    pub hosts: Vec<HostLoad>,
+    pub typical: Breakdown,
+    pub slowest: Breakdown,
+    pub slots: Vec<SlotRow>,
+    pub faults: Vec<FaultFired>,
+    pub timeline: Vec<Second>,
+    pub scenario: Scenario,
+}
+
+fn costs(sum: &Findings, seconds: f64) -> BTreeMap<&'static str, Cost> {
+    let mut costs = BTreeMap::new();
+    for node in &sum.usage {
+        let none = Cost { nodes: 0, mean_cores: 0.0, max_cores: 0.0, max_rss_mb: 0.0 };
+        let (cost, cores) = (costs.entry(node.role.name()).or_insert(none), node.cpu_s / seconds);
+        cost.nodes += 1;
+        cost.mean_cores += (cores - cost.mean_cores) / cost.nodes as f64;
+        cost.max_cores = cost.max_cores.max(cores);
+        cost.max_rss_mb = cost.max_rss_mb.max(node.max_rss_mb);
+    }
+    costs
+}
+
+fn slot_rows(sum: &Findings, scenario: &Scenario) -> Vec<SlotRow> {
+    let row = |(slot, turn): (&Slot, &Turn)| {
+        // The warm-up's last leader can still order the first measured transactions.
+        let is_first = sum.turns.keys().next() == Some(slot);
+        let mut waits = Histogram::default();
+        sum.tally
+            .by_slot
+            .range(if is_first { Slot(0) } else { *slot }..=*slot)
+            .for_each(|(_, of)| waits.merge(&of.waits));
+        SlotRow {
+            slot: *slot,
+            at_s: turn.start_us as f64 / 1e6 - scenario.warmup_s,
+            leader: turn.leader.clone(),
+            ordered: waits.count(),
+            p50: waits.quantile_ms(0.5),
+            p99: waits.quantile_ms(0.99),
+            closed: turn.closed,
+            takeover: turn.takeover,
+            duty_packets_per_s: sum.duty_packets_per_s.get(slot).map(|rate| rate.round()),
+        }
+    };
+    sum.turns.iter().map(row).filter(|row| row.at_s < scenario.duration_s || row.ordered > 0).collect()
+}
+
+fn median(values: impl IntoIterator<Item = f64>) -> Option<f64> {
+    let mut values: Vec<f64> = values.into_iter().collect();
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
+}
+
+/// The faults with their times in measured seconds.
+pub fn faults_fired(history: &History, scenario: &Scenario) -> Vec<FaultFired> {
+    let second = |run_us: u64| (run_us as f64 - scenario.measured().start as f64) / 1e6;
+    let describe = |fired: &crate::faults::Fired| FaultFired {
+        at_s: second(fired.at_us),
+        ended_s: fired.ended_us.map(second),
+        action: fired.action,
+        target: fired.target.to_string(),
+        nodes: fired.nodes.clone(),
+        slot: fired.slot,
+    };
+    history.0.iter().map(describe).collect()
+}
+
+impl Report {
+    pub fn new(parts: Vec<Part>) -> Result<Report> {
+        let first = parts.first().context("there is no part to merge")?;
+        ensure!(parts.iter().all(|part| part.version == Part::VERSION), "a part is of another version of the lab");
+        ensure!(parts.iter().all(|part| part.chain == first.chain), "the parts are of different runs");
+        let (scenario, cluster_size) = (first.scenario.clone(), first.cluster_size);
+        let mut sum = add_up(parts);
+        let distinct: BTreeSet<&String> = sum.usage.iter().map(|usage| &usage.node).collect();
+        ensure!(distinct.len() == sum.usage.len(), "a part was given twice");
+        let proof_us = judge(&mut sum, cluster_size);
+        let (tally, measured) = (&sum.tally, scenario.measured());
+        let whole = tally.whole();
+        let (offered, saved) = (whole.waits.count(), whole.waits.ended());
+
+        let gateways = tally.by_gateway.values().filter(|waits| waits.count() >= GATEWAY_SAMPLE);
+        let gateway_p99s: Option<Vec<f64>> = gateways.map(|waits| waits.quantile_ms(0.99)).collect();
+        let gaps =
+            tally.gaps().into_iter().filter(|gap| gap.end * 1000 > measured.start && gap.start * 1000 < measured.end);
+        let gap = gaps.max_by_key(|gap| gap.end - gap.start);
+        let lag = sum.lags.behind(&sum.saving);
+        let settle_p99_s = |of: &SecondTally| of.settling.quantile_ms(0.99).map(|ms| ms / 1e3);
+        let second = |second: u64| {
+            let of = tally.by_second.get(&second).cloned().unwrap_or_default();
+            let Percentiles { p50, p99, max, .. } = Percentiles::from(&of.waits);
+            Second {
+                second,
+                offered: of.waits.count(),
+                saved: of.waits.ended(),
+                p50,
+                p99,
+                max,
+                ever_refused: of.ever_refused,
+                small_senders_p99: of.small_senders.quantile_ms(0.99),
+                settle_p99_s: settle_p99_s(&of),
+                sizes: sum.sizes.get(second as usize).cloned().unwrap_or_default(),
+            }
+        };
+        let (small, cpu_s) = (&whole.small_senders, sum.usage.iter().map(|node| node.cpu_s).sum::<f64>());
+        let owed_bytes = tally.saved_bytes * scenario.cluster.followers as u64;
+        Ok(Report {
+            violations: sum.violations.clone(),
+            stalled: sum.stalled.is_some(),
+            offered,
+            saved,
+            settled: tally.settled,
+            refused: tally.refused,
+            unanswered: offered - saved - tally.refused,
+            saved_ms: (&whole.waits).into(),
+            handoff_p99_ms: tally.handoff.quantile_ms(0.99),
+            worst_gateway_p99_ms: gateway_p99s.and_then(|p99s| p99s.into_iter().reduce(f64::max)),
+            longest_gap_ms: (offered > 0).then(|| gap.as_ref().map_or(0, |gap| gap.end - gap.start)),
+            settle_p99_s: settle_p99_s(&whole),
+            follower_lag_p99_ms: lag.quantile_ms(0.99),
+            proof_max_ms: proof_us.map(|micros| micros as f64 / 1e3),
+            faults_fired: sum.history.0.len(),
+            takeovers: sum.takeovers.len() as u64,
+            slashed: sum.slashed.clone().unwrap_or_default(),
+            compensated: sum.compensated,
+            floor_ms: FloorPercentiles {
+                p50: sum.floor.quantile_ms(0.5),
+                p99: sum.floor.quantile_ms(0.99),
+                before: (&sum.floor.before).into(),
+                beside: (&sum.floor.beside).into(),
+            },
+            slow_spell_s: (offered > 0).then(|| tally.slow_spell_s()),
+            turns_kept_percent: turns::kept_percent(&sum.turns, tally, &sum.history, &scenario),
+            needless_takeovers: turns::needless_takeovers(&sum.turns, &sum.history),
+            duty_packets_per_s: median(sum.duty_packets_per_s.values().map(|rate| rate.round())),
+            hog_saved_mbit_s: tally.hog_saved_mbit_s(&scenario),
+            follower_wire_ratio: (owed_bytes > 0).then(|| sum.follower_bytes as f64 / owed_bytes as f64),
+            cpu_s_per_million: (saved > 0).then(|| cpu_s * 1e6 / saved as f64),
+            max_rss_mb: sum.usage.iter().map(|node| node.max_rss_mb).reduce(f64::max).filter(|mb| *mb > 0.0),
+            warnings: sum.stalled.iter().map(|why| format!("stalled: {why}")).chain(sum.warnings.clone()).collect(),
+            longest_gap_at_s: gap.map(|gap| gap.start as f64 / 1e3 - scenario.warmup_s),
+            recovery_p99_ms: tally.recoveries().map(|waits| waits.quantile_ms(0.99)).collect(),
+            retried: tally.retried,
+            refusals: tally.refusals.clone(),
+            small_senders: SmallSenders {
+                offered: small.count(),
+                saved: small.ended(),
+                p99_ms: small.quantile_ms(0.99),
+            },
+            saved_promises_lost: sum.saved_promises_lost,
+            entries_checked: sum.entries_checked,
+            entries_from_ledger: sum.entries_from_ledger,
+            follower_lag_ms: (&lag).into(),
+            send_lateness_ms: (&sum.lateness).into(),
+            cost: costs(&sum, scenario.duration_s),
+            lab_cores: sum.lab_cpu_s / scenario.duration_s,
+            stages: sum.metrics.stages(),
+            network: sum.metrics.traffic(scenario.duration_s),
+            line_drops: sum.line_drops,
+            hosts: sum.hosts.clone(),
+            typical: Breakdown::new(tally.samples.typical(), &sum.trace, &sum.turns),
+            slowest: Breakdown::new(tally.samples.slowest_percent(), &sum.trace, &sum.turns),
+            slots: slot_rows(&sum, &scenario),
+            faults: faults_fired(&sum.history, &scenario),
+            timeline: (0..scenario.duration_s.ceil() as u64).map(second).collect(),
+            scenario,
+        })
+    }
+
+    /// Writes `report.json`, `latency.svg`, `trends.svg` and `summary.txt`, and returns the summary.
+    pub fn write(&self, dir: &Path) -> Result<String> {
+        let summary = summary::summary(self);
+        std::fs::create_dir_all(dir)?;
+        std::fs::write(dir.join("latency.svg"), plot::plot(self))?;
+        std::fs::write(dir.join("trends.svg"), trends::plot(self))?;
+        std::fs::write(dir.join("summary.txt"), &summary)?;
+        tidewater_node::write_json(&dir.join("report.json"), self)?;
+        Ok(summary)
+    }
+}

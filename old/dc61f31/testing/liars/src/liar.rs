@@ -1,0 +1,168 @@
+//! Passes each input and output of the honest node through the lies that are on.
+
+use fastrand::Rng;
+use tidewater_protocol::{
+    Client, Config, Input, LedgerWord, Machine, Message, Moment, Node, Now, Output, Span, Status,
+};
+use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
+
+use crate::{
+    Deed, Lie, appeals::FalseAppeals, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance, stage::Stage,
+    wild, witness::Witness,
+};
+
+pub struct Liar {
+    node: Node,
+    stage: Stage,
+    intake: Intake,
+    leader: Leader,
+    witness: Witness,
+    junk: Junk,
+    nuisance: Nuisance,
+    appeals: FalseAppeals,
+    /// From its first lie on, it passes on no proof against itself.
+    has_lied: bool,
+}
+
+impl Liar {
+    /// With no lie on, it is the honest node.
+    pub fn new(node: Node, config: &Config, schedule: &Schedule) -> Liar {
+        let stage = Stage {
+            key: config.key.clone(),
+            schedule: schedule.clone(),
+            lies: Default::default(),
+            rng: Rng::with_seed(config.seed),
+            now: Now { at: Moment::START, unix_ms: 0 },
+            running: Slot(0),
+            alive: Vec::new(),
+            followers: Default::default(),
+            outputs: Vec::new(),
+            deeds: Default::default(),
+            reported: Default::default(),
+        };
+        let (intake, leader, witness, junk, nuisance) = Default::default();
+        Liar { node, stage, intake, leader, witness, junk, nuisance, appeals: FalseAppeals::default(), has_lied: false }
+    }
+
+    /// Replaces the lies that are on. A second branch that has been begun is kept up until its slot ends.
+    pub fn set(&mut self, lies: impl IntoIterator<Item = Lie>) {
+        self.stage.lies = lies.into_iter().collect();
+        self.has_lied |= !self.stage.lies.is_empty();
+    }
+
+    pub fn hides_seals(&self) -> bool {
+        self.leader.hides_seals()
+    }
+
+    /// Gives up a second branch, and with it the hiding of its seals.
+    pub fn repent(&mut self) {
+        self.leader.drop_plot();
+    }
+
+    /// Adds followers to those that it has met by itself. The driver must be able to reach them.
+    pub fn introduce(&mut self, followers: impl IntoIterator<Item = PublicKey>) {
+        followers.into_iter().for_each(|key| self.stage.meet(key));
+    }
+
+    /// The lies that have fired since the last call.
+    pub fn take_deeds(&mut self) -> Vec<Deed> {
+        self.stage.deeds.drain(..).collect()
+    }
+
+    /// Under [`Lie::Junk`], damaged encodings of messages, for the driver to send as they are.
+    pub fn take_malformed(&mut self) -> Vec<(PublicKey, Vec<u8>)> {
+        self.junk.malformed.drain(..).collect()
+    }
+
+    fn is_against_itself(&self, offence: &Offence) -> bool {
+        offence.offender(&self.stage.schedule).ok() == self.stage.me()
+    }
+}
+
+impl Machine for Liar {
+    fn handle(&mut self, now: Now, input: Input) {
+        let stage = &mut self.stage;
+        stage.now = now;
+        match &input {
+            Input::Schedule(schedule) => stage.schedule = schedule.clone(),
+            Input::Peers(peers) => peers.iter().for_each(|peer| stage.meet(*peer)),
+            Input::Message(checked) => {
+                self.leader.hear(stage, checked.message());
+                self.witness.hear(stage, checked.message());
+                self.junk.hear(stage, checked.message());
+                self.appeals.hear(stage, checked);
+            }
+            _ => {}
+        }
+        if let Some(input) = self.intake.admit(stage, input) {
+            self.node.handle(now, input);
+        }
+    }
+
+    fn poll(&mut self, now: Now) -> Vec<Output> {
+        if !self.has_lied {
+            return self.node.poll(now);
+        }
+        (self.stage.now, self.stage.running, self.stage.alive) = (now, self.status(now).slot, self.alive(now));
+        for input in self.intake.release(&self.stage) {
+            self.node.handle(now, input);
+        }
+        for mut output in self.node.poll(now) {
+            // Plots are made of whole fragments.
+            if let Output::Send { message, .. } = &mut output
+                && let Message::Outline(outline) = message
+                && !self.stage.is_on(Lie::Wild)
+                && let Some(fragment) = self.node.fragment(&outline.header.hash())
+            {
+                *message = Message::Propose { fragment, origins: outline.origins() };
+            }
+            if let Output::Offence(offence) | Output::Send { message: Message::Offence(offence), .. } = &output
+                && self.is_against_itself(offence)
+            {
+                continue;
+            }
+            let output = wild::rewrite(&mut self.stage, output);
+            if let Some(output) = output.and_then(|output| self.witness.rewrite(&mut self.stage, output)) {
+                self.leader.rewrite(&mut self.stage, output);
+            }
+        }
+        self.leader.poll(&mut self.stage);
+        self.junk.poll(&mut self.stage);
+        self.nuisance.poll(&mut self.stage);
+        self.appeals.poll(&mut self.stage);
+        std::mem::take(&mut self.stage.outputs)
+    }
+
+    /// The honest node ticks often enough for the timers of most lies.
+    fn deadline(&self) -> Moment {
+        self.node.deadline().min(self.nuisance.deadline(&self.stage))
+    }
+
+    fn status(&self, now: Now) -> Status {
+        self.node.status(now)
+    }
+
+    fn alive(&self, now: Now) -> Vec<GatewayId> {
+        self.node.alive(now)
+    }
+
+    fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        self.node.screen(now, client, transactions)
+    }
+
+    fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
+        self.node.knows(transactions)
+    }
+
+    fn gather_period(&self) -> Span {
+        self.node.gather_period()
+    }
+
+    fn hear_ledger(&mut self, now: Now, word: LedgerWord) {
+        self.node.hear_ledger(now, word);
+    }
+
+    fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
+        self.node.dropped_arms(slot)
+    }
+}

@@ -1,0 +1,309 @@
+//! The ledger's board: operators' orders, the nodes' visits, and what a sign-off owes to those who came.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+};
+
+use tidewater_inbox::{Command, Request, StallRequest};
+use tidewater_protocol::{Input, Machine, Message, Remedy};
+use tidewater_rules::{
+    Anchor, ArmVote, Board, EVIDENCE_RULES, Epoch, Errand, FragmentId, Position, Post, SLOT_MS, Slot,
+};
+
+use crate::{
+    Action, Lie,
+    host::Host,
+    world::{Happening, ROUND, SECOND, World},
+};
+
+/// A node reads the board once its final log has stood still for this long.
+const STALLED_AFTER: u64 = 3 * SECOND / 2;
+/// A follower does so in one round of this many.
+const FOLLOWER_ROUNDS: u64 = 6;
+/// Each way of an [`Errand::List`].
+const LISTING_LEG: u64 = SECOND / 40;
+
+#[derive(Default)]
+pub struct Visits {
+    /// Operators try again until the ledger takes their orders.
+    orders: Vec<(usize, Slot)>,
+    /// The highest slot that each host's operator has ever ordered.
+    given: BTreeMap<usize, Slot>,
+    /// The position and the log's length of each certificate that the board has taken since the last sign-off.
+    shown: BTreeSet<(Position, u64)>,
+    /// The end of what the pending sign-off lacks, and since when.
+    missing: Option<(Position, u64)>,
+    /// How far operators have given that up.
+    given_up: Position,
+    /// Each with its host and that host's life.
+    errands: Vec<(usize, u32, Errand)>,
+    /// For each host: its checkpoint, since when it has had that, and whether it last found the board in use.
+    seen: Vec<(Position, u64, bool)>,
+    /// When the first sign-off was ordered, and the one that is pending.
+    pub first_ordered_at: Option<u64>,
+    ordered_at: Option<u64>,
+    /// When the statuses first asked for newer rules, to keep a tail.
+    rules_asked_at: Option<u64>,
+}
+
+impl World<'_> {
+    pub fn order_sign_off(&mut self, host: usize, slot: Option<Slot>) {
+        let Some(slot) = slot else { return };
+        self.visits.orders.push((host, slot));
+        self.visits.given.entry(host).and_modify(|given| *given = slot.max(*given)).or_insert(slot);
+        self.hand_in_orders();
+    }
+
+    /// Operators must not have to give up a fragment that an honest node in reach of the ledger has in its log.
+    fn judge_need_to_give_up(&mut self, end: Position, since: u64) {
+        let is_in_reach = |host: &Host| host.process.is_some() && host.reached_ledger_through(since..self.time);
+        let has_it = |host: &Host| host.disk.end().slot == end.slot && host.disk.end() >= end;
+        if let Some(index) = self.hosts.iter().position(|host| !host.lied && is_in_reach(host) && has_it(host)) {
+            self.oracle
+                .violation(format!("the sign-off waited for orders to give up {end:?}, which node {index} holds"));
+        }
+    }
+
+    /// Those who have ordered a sign-off give up what it lacks, once they have waited for that in vain.
+    fn give_up_missing(&mut self) {
+        let Board { missing, round, .. } = self.board();
+        self.visits.missing.take_if(|(end, _)| missing.as_ref().is_none_or(|missing| missing.end != *end));
+        let Some(missing) = missing else { return };
+        let (end, since) = *self.visits.missing.get_or_insert((missing.end, self.time));
+        if self.time >= since + self.plan.patience_ms * 1_000 {
+            self.judge_need_to_give_up(end, since);
+            for host in Vec::from_iter(self.visits.given.keys().copied()) {
+                if self.ask(StallRequest::give_up(self.ledger.schedule.chain(), &self.hosts[host].key, end, round)) {
+                    self.trace(format_args!("operator {host} gives up {missing}"));
+                    self.oracle.count("order to give up");
+                    self.visits.given_up = self.visits.given_up.max(end);
+                }
+            }
+        }
+    }
+
+    /// Operators vote for the newest rules if a status says that only those can keep the last entries. A needless wait gets no vote,
+    /// and so fails the run: the board must have such entries, with no witness left that can report them.
+    fn adopt_for_tail(&mut self, board: &Board) {
+        if self.visits.rules_asked_at.is_some() || self.ledger.outages > 0 || board.kept.is_empty() {
+            return;
+        }
+        let asks = |host: &Host| {
+            let status = host.process.as_ref().map(|process| process.machine.status(host.now(self.time)));
+            status.is_some_and(|status| status.attendance.remedy == Remedy::Adoption)
+        };
+        let since_the_order = self.visits.first_ordered_at.unwrap_or(0)..self.time;
+        let has_reporter = |slot: Slot| {
+            let witnesses = self.ledger.schedule.duty(slot).into_iter().flat_map(|duty| duty.witnesses);
+            witnesses.map(|id| &self.hosts[self.host_of(id)]).any(|host| {
+                !host.lied && host.can_speak_for(slot) && host.reached_ledger_through(since_the_order.clone())
+            })
+        };
+        let is_at_stake = |id: &FragmentId| {
+            board.drops(id.position)
+                && !has_reporter(id.position.slot)
+                && self.ledger.schedule.rules(id.position.slot).is_ok_and(|rules| rules < 5)
+                && self.oracle.fragments.get(&id.hash).is_some_and(|(fragment, _)| fragment.header().count > 0)
+        };
+        if board.fragments.iter().any(is_at_stake) && self.hosts.iter().any(asks) {
+            self.visits.rules_asked_at = Some(self.time);
+            self.oracle.count("rules adopted for a tail");
+            let status = self.ledger.state.adoption();
+            if status.ordered.is_none() && status.terms.rules < EVIDENCE_RULES {
+                self.vote_for_rules(&Vec::from_iter(self.visits.given.keys().copied()));
+            }
+        }
+    }
+
+    /// When the rules begin that a tail waits for. The ledger has a few seconds and an epoch to publish them.
+    pub fn rules_for_tail_begin_at(&self) -> u64 {
+        let (Some(asked_at), schedule) = (self.visits.rules_asked_at, &self.ledger.schedule) else { return 0 };
+        let first = schedule.epochs().find(|epoch| epoch.rules(schedule.genesis()) >= EVIDENCE_RULES);
+        let after = |slots: u64| asked_at + slots * SLOT_MS * 1_000;
+        let latest = after(self.plan.lookahead_slots + 2 * self.plan.epoch_slots);
+        first.map_or(after(self.plan.epoch_slots), |epoch| latest.min(epoch.first_slot.0 * SLOT_MS * 1_000))
+    }
+
+    /// Whether a status names a slot above all that operators have ordered so far.
+    pub fn names_higher_slot(&self, hosts: &[usize]) -> bool {
+        let ordered = self.visits.given.values().max();
+        ordered.is_some_and(|ordered| hosts.iter().any(|host| self.named_slot(*host) > Some(*ordered)))
+    }
+
+    fn board(&self) -> Board {
+        self.ledger.state.board(None).expect("no version is asked for")
+    }
+
+    fn ask(&mut self, request: StallRequest) -> bool {
+        self.ledger.request(Request::Stall(request), self.unix_ms()).is_ok()
+    }
+
+    fn hand_in_orders(&mut self) {
+        for (host, slot) in std::mem::take(&mut self.visits.orders) {
+            if self.ledger.outages > 0 {
+                self.visits.orders.push((host, slot));
+                continue;
+            }
+            self.ask(StallRequest::sign_off(
+                self.ledger.schedule.chain(),
+                &self.hosts[host].key,
+                slot,
+                self.board().round,
+            ));
+            if self.board().ordered.is_some() {
+                self.visits.ordered_at.get_or_insert(self.time);
+                self.visits.first_ordered_at.get_or_insert(self.time);
+            }
+        }
+    }
+
+    pub fn queue_errand(&mut self, index: usize, mut errand: Errand) {
+        if let Errand::List(votes) = errand {
+            return self.at(self.time + LISTING_LEG, Happening::List(index, votes));
+        }
+        let host = &mut self.hosts[index];
+        if let Errand::Keep(notes) = errand {
+            host.disk.folder.keep(self.time, notes.clone());
+            if !notes.generations.is_empty() {
+                self.at(self.time, Happening::Input(index, Input::Kept(notes.generations).into()));
+            }
+            return;
+        }
+        if let Errand::Post(posts) = &mut errand {
+            // A liar does most harm by bringing a tail, so that the others wait for its seal.
+            if host.has(Action::Lie(Lie::Lie)) || host.hides_seals() {
+                posts.retain(|post| !matches!(post, Post::Seal(_)));
+            }
+            for post in posts.iter().filter(|_| !host.lied) {
+                let Post::Seal(seal) = post else { continue };
+                if let Some(offence) = host.statements.add(&Message::Seal(seal.clone())) {
+                    self.oracle.violation(format!("honest node {index} contradicted itself: {offence:?}"));
+                }
+            }
+        }
+        self.visits.errands.push((index, host.life, errand));
+    }
+
+    pub fn list(&mut self, index: usize, votes: Vec<ArmVote>) {
+        self.oracle.count("list asked for");
+        if self.ledger.outages > 0 || !self.hosts[index].is_online() {
+            return;
+        }
+        if self.ask(StallRequest::Post(Post::Armed(votes))) {
+            self.oracle.count("slot listed");
+        }
+        let list = self.board().armed.unwrap_or_default();
+        self.trace(format_args!("node {index} reads {list:?}"));
+        self.at(self.time + LISTING_LEG, Happening::Input(index, Input::Listed(list).into()));
+    }
+
+    fn run_errand(&mut self, index: usize, errand: Errand) {
+        match errand {
+            Errand::Post(posts) => {
+                for post in posts {
+                    let path = match post {
+                        Post::Seal(_) => "seal posted",
+                        Post::Tail { .. } | Post::Notice(_) => "tail posted",
+                        Post::Halt { .. } => "halt posted",
+                        Post::Armed(_) => "slot listed",
+                    };
+                    let shown = match &post {
+                        Post::Tail { anchor: Anchor::Certificate(shown), .. }
+                        | Post::Notice(Anchor::Certificate(shown)) => {
+                            Some((shown.position(), shown.header.end_index()))
+                        }
+                        _ => None,
+                    };
+                    if !self.ask(StallRequest::Post(post)) {
+                        break;
+                    }
+                    self.visits.shown.extend(shown);
+                    self.oracle.count(path);
+                }
+            }
+            Errand::Keep(_) | Errand::List(_) => {}
+            Errand::Fetch(wanted) => {
+                self.oracle.count("tail from the board");
+                self.happen(Happening::Input(index, Input::Posted(self.ledger.state.posted(&wanted)).into()));
+            }
+        }
+    }
+
+    /// Each node that reaches the ledger runs the errands of its last visit, and reads the board again.
+    pub fn visit_board(&mut self) {
+        self.hand_in_orders();
+        for (index, life, errand) in std::mem::take(&mut self.visits.errands) {
+            if self.hosts[index].is_online() && self.hosts[index].life == life {
+                Errand::evidence_first(vec![errand]).into_iter().for_each(|errand| self.run_errand(index, errand));
+            }
+        }
+        self.give_up_missing();
+        _ = self.ledger.state.apply(Command::Stall(StallRequest::Tick), self.unix_ms());
+        let board = Arc::new(self.board());
+        self.judge_sign_off(&board);
+        self.adopt_for_tail(&board);
+        self.visits.seen.resize(self.hosts.len(), Default::default());
+        for index in 0..self.hosts.len() {
+            let (host, (checkpoint, since, was_in_use)) = (&self.hosts[index], &mut self.visits.seen[index]);
+            if std::mem::replace(checkpoint, host.disk.checkpoint().position()) != *checkpoint {
+                *since = self.time;
+            }
+            let has_turn = host.gateway || (self.time / ROUND + index as u64).is_multiple_of(FOLLOWER_ROUNDS);
+            // Gateways look all the time, and an empty board tells a running one nothing.
+            let is_news = host.gateway && board.is_in_use();
+            if !(host.is_online() && has_turn && (*was_in_use || is_news || self.time >= *since + STALLED_AFTER)) {
+                continue;
+            }
+            *was_in_use = board.is_in_use();
+            if board.ordered.is_some() {
+                let Ok(posts) = board.final_posts(|after| Ok::<_, Infallible>(host.disk.read_after(after, 8)));
+                self.queue_errand(index, Errand::Post(posts));
+            }
+            self.happen(Happening::Input(index, Input::Board(board.clone()).into()));
+        }
+    }
+
+    /// A new sign-off must keep the whole log of each honest node that has reached the ledger since the order.
+    fn judge_sign_off(&mut self, board: &Board) {
+        let Some(sign_off) = board.sign_offs.last().filter(|last| last.below > self.oracle.signed_off_below) else {
+            self.visits.ordered_at.take_if(|_| board.ordered.is_none());
+            return;
+        };
+        let ordered_at = self.visits.ordered_at.take().unwrap_or(self.time);
+        self.trace(format_args!(
+            "{sign_off:?}, with the holders {:?}",
+            Vec::from_iter(board.holders().map(|vote| vote.signer))
+        ));
+        let last = sign_off.below - 1;
+        let has_ordered = |id| self.visits.given.get(&self.host_of(id)).is_some_and(|given| *given >= last);
+        let is_ordered =
+            |set: &Epoch| set.members.iter().filter(|member| has_ordered(member.id)).count() >= set.quorum();
+        if !self.ledger.schedule.epoch(last).is_ok_and(is_ordered) {
+            self.oracle.violation(format!("no quorum has ordered the sign-off of slot {last}"));
+        }
+        self.oracle.signed_off_below = sign_off.below;
+        self.oracle.outcome.grace_ms += (self.time - ordered_at) / 1_000;
+        let kept = self.oracle.fragments.get(&sign_off.floor.hash).map_or(0, |(floor, _)| floor.header().end_index());
+        let (shown, given_up) = (std::mem::take(&mut self.visits.shown), std::mem::take(&mut self.visits.given_up));
+        let is_lost = |(at, length): &(Position, u64)| sign_off.drops(*at) && *length > kept && *at > given_up;
+        if let Some((at, _)) = shown.into_iter().find(is_lost)
+            && self.ledger.schedule.rules(last).is_ok_and(|rules| rules >= EVIDENCE_RULES)
+        {
+            self.oracle.violation(format!("the sign-off dropped {at:?}, which it knew of and nobody had given up"));
+        }
+        for (index, host) in self.hosts.iter().enumerate() {
+            let Some(process) = host.process.as_ref().filter(|_| host.reached_ledger_through(ordered_at..self.time))
+            else {
+                continue;
+            };
+            let is_longer = process.machine.status(host.now(self.time)).held > kept && self.justice.suspects.is_empty();
+            // If the chain has just gone on by itself, that end of the log is saved in a slot for which no loss is excused.
+            let has_gone_on = host.disk.end().slot >= sign_off.below;
+            if !host.lied && (is_longer && !has_gone_on || sign_off.drops(host.disk.checkpoint().position())) {
+                self.oracle.violation(format!("the sign-off dropped the end of the log of node {index}"));
+            }
+        }
+    }
+}

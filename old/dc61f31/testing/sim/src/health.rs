@@ -1,0 +1,142 @@
+//! Tests what nodes say of their health by acting on it, as an operator or a load balancer would.
+
+use fastrand::Rng;
+use rayon::prelude::*;
+use tidewater_protocol::{Condition, Input, Machine, Status};
+use tidewater_rules::{LATEST_RULES, Margin, Slot};
+
+use crate::{Action::*, Fault, Plan, Target::*, world::World};
+
+static HOSTS: [usize; 16] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
+
+impl World<'_> {
+    fn status_of(&self, index: usize) -> Status {
+        let host = &self.hosts[index];
+        host.process.as_ref().unwrap().machine.status(host.now(self.time))
+    }
+
+    /// As a node works it out, from its own status and the other gateways' word.
+    fn margin_of(&self, index: usize) -> Option<Margin> {
+        let misses = |id| {
+            let peers = self.status_of(id as usize).attendance.peers.into_iter();
+            peers
+                .filter(|peer| matches!(peer.condition, Condition::Down | Condition::Unheard))
+                .map(|peer| peer.id)
+                .collect()
+        };
+        let status = self.status_of(index);
+        let voters = status.attendance.voters?.into_iter().map(|id| (id, Some(misses(id)))).collect();
+        Margin::of(&self.hosts[index].schedule, status.slot, &voters)
+    }
+
+    /// Runs for `ms`, or until `done` holds after any happening, which it says.
+    fn run_for(&mut self, ms: u64, mut done: impl FnMut(&World) -> bool) -> bool {
+        let deadline = self.time + ms * 1_000;
+        while let Some((time, happening)) = self.agenda.next_by(deadline) {
+            self.time = time;
+            self.happen(happening);
+            if done(self) {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+fn world_at(plan: &Plan, ms: u64) -> World<'_> {
+    let mut world = World::new(plan, false);
+    world.play_faults_until(|world| world.time >= ms * 1_000);
+    world
+}
+
+/// As many gateways are out of order as the set can spare, or one fewer. Gateway 0 is sound.
+fn troubled(seed: u64) -> Plan {
+    let rng = &mut Rng::with_seed(seed);
+    let gateways = rng.choice([8, 8, 9, 10, 11, 14]).unwrap();
+    let mut plan = Plan {
+        version: LATEST_RULES,
+        spares: 1,
+        epoch_slots: 2,
+        lookahead_slots: 12,
+        bursts_per_s: 1,
+        heal_ms: 90_000,
+        ..Plan::calm(seed, gateways)
+    };
+    let spare = gateways - tidewater_rules::quorum(gateways);
+    for host in 1..=spare - rng.usize(..2) {
+        let (at_ms, target) = (1_000 + 2_500 * host as u64, Hosts(&HOSTS[host..=host]));
+        match rng.choice([PowerLoss, FullDisk, FullDisk, Wipe, Isolate, Partition, Mute, Deafen, Deafen]).unwrap() {
+            Wipe => plan.add(at_ms, target, Wipe, Some(15_500 - at_ms)),
+            action => plan.add(at_ms, target, action, None),
+        }
+    }
+    match rng.u32(..3) {
+        0 => plan.with(500, Hosts(&[7]), Leave, None),
+        1 => plan.with(500, All, Join, None).with(12_000, Hosts(&HOSTS[gateways..=gateways]), PowerLoss, None),
+        _ => plan,
+    }
+}
+
+/// `None` if the status allows no stop. Otherwise, whether the log still becomes final after it, in the last set published.
+fn bears_a_stop(plan: &Plan) -> Option<bool> {
+    let mut world = world_at(plan, 16_000);
+    let status = world.status_of(0);
+    world.margin_of(0).filter(|margin| margin.spare > 0 && status.waiting_for.is_none())?;
+    let (now, last_slot) = (world.hosts[0].now(world.time), world.ledger.schedule.end_slot());
+    world.hosts[0].process.as_mut().unwrap().machine.handle(now, Input::Drain);
+    world.run_for(10_000, |world| world.status_of(0).safe_to_stop);
+    world.inflict(Fault { at_ms: 0, target: Hosts(&[0]), action: BackUp, for_ms: None });
+    let is_past = |world: &World| world.hosts.iter().any(|host| host.disk.checkpoint().position().slot >= last_slot);
+    Some(world.run_for(50_000, is_past))
+}
+
+#[test]
+fn the_chain_bears_every_stop_that_the_status_allows() {
+    let outcomes: Vec<_> = (0..40).into_par_iter().map(|seed| (seed, bears_a_stop(&troubled(seed)))).collect();
+    let seeds = |outcome| Vec::from_iter(outcomes.iter().filter(|(_, found)| *found == outcome).map(|(seed, _)| *seed));
+    assert_eq!(seeds(Some(false)), [0; 0]);
+    assert!(seeds(Some(true)).len() >= 10 && seeds(None).len() >= 10, "{outcomes:?}");
+}
+
+#[test]
+fn a_node_that_goes_on_after_a_pause_is_not_ready_with_an_old_log() {
+    for (version, paused) in [(3, 8), (LATEST_RULES, 8), (LATEST_RULES, 2)] {
+        let plan = Plan { version, followers: 1, heal_ms: 30_000, ..Plan::calm(1, 8) };
+        let plan = plan.with(4_500, Hosts(&HOSTS[paused..=paused]), Pause, Some(10_000));
+        let mut world = world_at(&plan, 9_000);
+        let old = world.status_of(0).held;
+        let is_wrong = |world: &World| Some(world.status_of(paused)).is_some_and(|now| now.ready && now.held < old);
+        assert!(!world.run_for(10_000, is_wrong), "version {version}, node {paused}");
+        assert!(world.status_of(paused).ready && world.status_of(paused).slot > Slot(7));
+    }
+}
+
+#[test]
+fn wrong_clocks_leave_a_follower_ready() {
+    let (follower, gateways) = (Hosts(&[8]), Hosts(&HOSTS[..8]));
+    [(3, follower, 60), (LATEST_RULES, follower, 60), (LATEST_RULES, gateways, -20), (3, gateways, -20)]
+        .into_par_iter()
+        .for_each(|(version, target, seconds)| {
+            let plan = Plan { version, followers: 1, bursts_per_s: 1, heal_ms: 90_000, ..Plan::calm(1, 8) };
+            let plan = plan.with(4_500, target, ClockJump(seconds), None);
+            let mut world = world_at(&plan, 6_000);
+            for _ in 0..70 {
+                world.run_for(1_000, |_| false);
+                assert_eq!(world.status_of(8).hindrance, None, "version {version}, {seconds} s, at {}", world.time);
+            }
+        });
+}
+
+#[test]
+fn sound_nodes_are_ready_again_after_most_gateways_restart_on_slow_clocks() {
+    [3, LATEST_RULES].into_par_iter().for_each(|version| {
+        let plan = Plan { version, followers: 1, bursts_per_s: 1, heal_ms: 90_000, ..Plan::calm(1, 8) };
+        let restarted = Hosts(&HOSTS[1..8]);
+        let plan = plan.with(4_500, restarted, BackUp, Some(10_000)).with(5_000, restarted, ClockJump(-8), None);
+        let mut world = world_at(&plan, 30_000);
+        for _ in 0..10 {
+            world.run_for(1_000, |_| false);
+            assert_eq!([0, 8].map(|node| world.status_of(node).hindrance), [None; 2], "version {version}");
+        }
+    });
+}
