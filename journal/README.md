@@ -809,3 +809,5 @@ The last column names later entries that have changed or replaced the fix.
 | [Links that got longer made every gateway call itself cut off](bugs/longer-links-cut-every-gateway-off.md) | **Open in part** | |
 | [Repeats of appeals pass the budget](bugs/repeats-of-appeals-pass-the-budget.md) | Fixed | |
 | [A lookup failed when the ledger's two answers were of different blocks](bugs/fate-fails-across-two-blocks.md) | Fixed | |
+| [A campaign forgot a withdrawn gateway's fees](bugs/campaign-forgets-a-withdrawn-gateways-fees.md) | Fixed | |
+| [No status asked for the sign-off while the last slot still saved](bugs/no-slot-is-named-while-the-last-one-saves.md) | **Open** | |
