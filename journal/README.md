@@ -811,3 +811,4 @@ The last column names later entries that have changed or replaced the fix.
 | [A lookup failed when the ledger's two answers were of different blocks](bugs/fate-fails-across-two-blocks.md) | Fixed | |
 | [A campaign forgot a withdrawn gateway's fees](bugs/campaign-forgets-a-withdrawn-gateways-fees.md) | Fixed | |
 | [No status asked for the sign-off while the last slot still saved](bugs/no-slot-is-named-while-the-last-one-saves.md) | **Open** | |
+| [A follower never learnt the gateways' time](bugs/follower-never-learns-the-gateways-time.md) | Fixed | |

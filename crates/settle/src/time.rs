@@ -58,6 +58,7 @@ impl Tasks<'_> {
     pub fn doubts_time(&self, block: &Block) -> bool {
         let times = self.shared.times.now();
         times.ledger_ms.is_none_or(|ms| ms.abs_diff(block.time_ms) > 2 * CLOCK_TOLERANCE_MS)
+            || times.gateways_ms.is_none()
             || times.offsets((self.shared.config.clock)()).warning().is_some()
     }
 
