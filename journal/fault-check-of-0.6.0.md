@@ -42,6 +42,22 @@ They lost no saved promise, so the recorder's `sign_off` ran afterwards, with se
 
 The TypeScript library of 0.5.0 was used up to the adoption on `ab69d3fd`, and its 2,748 answers were true. `withdrawals-stay-right-while-nodes-fail` held there too, with 410 withdrawals.
 
+## Repeated after two more changes
+
+Two changes followed: `tw_fate` asks the ledger again, and a leader may be silent for 100 ms longer where lines are full. Another model, which wrote neither, read both and ran
+`scripts/fault-check` once on `e6e24297`, with seed 66001. **Fifteen runs held, and `fuzz` failed.** It was not run again.
+The recorder and the audit sent 335,351 transactions. No saved promise was lost, and no answer was false. `sign_off` was not repeated.
+
+**`fuzz` found five subscriptions silent for 4.1 to 4.6 s, where 4 are allowed.** All five silences span one spell of 4.3 s in which the recorder itself stood still, amid bursts and beside another run.
+For 3.75 s of it, it recorded no submission, answer, poll or event of any node. No fault was in force, and the log grew meanwhile. So the recorder is the likely cause,
+but the record cannot show that the nodes sent in time. That check makes no allowance for the recorder's own lag, and was left as it is.
+
+The reading found no defect. The check says little about either change:
+
+- A judgement still needs both answers to be of one block, and asks ten times at most for them. No run is built to put blocks between them.
+- The 100 ms apply only where the log takes over a twelfth of a line that is not narrow. `hubs` alone states a rate, and its log averaged under half of that twelfth. So this was probably seldom reached, if ever.
+  Where it is, a crash is noticed 100 ms later. The change has no test of its own.
+
 ## Found
 
 **A follower can stay ready on a branch that is signed off.** It was cut off with a leader and seven witnesses, which kept sending it empty fragments.
