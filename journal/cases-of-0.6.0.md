@@ -60,6 +60,14 @@ All ran on starved cores and had no control, so **a regression is not excluded**
 
 `exchange-refuses-an-ordered-payment-that-its-predecessor-funds`, `feed-never-passes-a-full-block-of-messages-on-a-slow-line`, `feed-stops-at-a-deposit-on-a-node-without-the-ledger`, `forwarded-transactions-wait-for-a-third-turn`, `held-entries-unreadable-in-a-ledger-outage-after-a-restart`, `log-dies-at-the-read-limit`, `log-fails-because-one-node-is-on-a-lost-branch`, `log-fails-behind-a-load-balancer`, `log-follow-exits-on-one-nodes-bad-signature`, `log-follow-joins-two-histories-from-one-node`, `log-follow-keeps-lost-entries-after-a-reconnect`, `log-follow-never-advances-on-a-slow-line`, `log-follow-settled-hangs-on-a-node-without-the-ledger`, `log-follow-throws-away-every-second-page-on-a-slow-line`, `old-entries-are-fetched-from-the-ledger-three-times`, `old-reads-freeze-live-reads-in-a-ledger-outage`, `paused-follower-is-ready-while-far-behind`, `quiet-subscription-starves-the-others-on-its-connection`, `readers-never-catch-up-under-a-low-read-limit`, `rewind-though-nothing-was-replaced`, `rewind-without-loss-after-skip`, `saving-pauses-on-starved-gateways`, `saving-pauses-on-very-slow-lines`, `slow-line-reader-with-many-nodes-never-catches-up`, `starved-followers-get-a-proof-late`, `steady-slow-subscriber-is-cut-off-as-stalled`, `subscribe-hangs-when-a-node-stalls-mid-answer`, `subscribe-held-for-minutes-by-a-trickling-node`, `subscribers-crawl-after-a-restart`, `subscription-starts-late-on-a-slow-line-with-many-nodes`, `subscription-starves-on-a-slow-line-with-many-nodes`, `subscription-stays-with-two-slow-nodes`, `tw-messages-denies-a-queued-message`.
 
+### A last round
+
+81 of the cases that were not traced or not run then ran once on `e6e24297`, 14 at a time, on a machine that was still crowded. **64 were right**, and three showed their known bug. Those on the lookahead and on clocks 250 s ahead were among the right ones.
+
+- Wrong, and not traced: `replicas-are-unready-while-a-new-archive-fills-their-lines`, with a replica unready 63% of the time (K28), and `exchange-misses-admissions-while-it-saves-its-ids`, with waits of up to 463 ms.
+- Not set up again, so **still unchecked**: `client-never-leaves-a-slow-gateway`, `crowd-of-readers-holds-up-settlement`, `gateway-claims-too-slowly-for-the-first-window`, `gateways-sign-off-a-slot-that-ran-after-the-order`, `new-follower-never-starts-once-the-archive-has-a-gap`, `node-never-gets-past-ledger-batch`, `old-entries-are-fetched-from-the-ledger-three-times`, `packet-limit-makes-a-short-surge-a-lasting-overload`, `peak-does-not-settle-under-20-percent-loss`, `send-behind-a-load-balancer-waits-for-a-frozen-gateway`, `sound-leaders-deposed-after-two-attempts`, `starved-followers-get-a-proof-late`.
+- Without a verdict: `only-submission-of-a-successor-is-refused-and-ordered`, `archive-is-called-whole-while-it-still-lacks-thousands-of-files`.
+
 ## The known issues
 
 The list had 92 rows, and has 56. Issue 58 asked for 37, by fixes alone, and **that is missed**: only 9 rows left because the fault is gone.
