@@ -28,7 +28,7 @@ from .borsh import (
 )  # fmt: skip
 
 SLOT_MS = 2000
-LATEST_RULES = 7
+LATEST_RULES = 8
 LEVELS = ("signed", "saved", "final", "settled")
 SIGNED, SAVED, FINAL, SETTLED = range(4)
 

@@ -5,7 +5,7 @@ import type { Epoch, Genesis, Member } from "./formats.js";
 
 export const SLOT_MS = 2000;
 /** The highest version of the rules that this library knows. */
-export const LATEST_RULES = 7;
+export const LATEST_RULES = 8;
 /** The first version in which a gateway can name its provider, and small zones keep to their share. */
 const PROVIDER_RULES = 7;
 /** How many witnesses a slot has, and how many of their receipts save a fragment. */

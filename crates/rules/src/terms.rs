@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Invalid, MONEY_RULES, SLOT_MS, error::require};
 
 /// The highest version of the rules that this program knows. New chains start on it.
-pub const LATEST_RULES: u32 = 7;
+pub const LATEST_RULES: u32 = 8;
 /// The lowest under which it orders transactions. Earlier ones are *retired*: it verifies their history, and seals their slots for a
 /// leader under later rules.
 pub const OLDEST_RUNNING_RULES: u32 = 6;
