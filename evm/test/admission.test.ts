@@ -52,6 +52,21 @@ test("an adapter serves admission", async (t) => {
     await runs(early);
   });
 
+  await t.test("a payment follows early nonces whose repeats another adapter refuses", async () => {
+    const sign = (nonce: number) => payment(funded(1), to, nonce);
+    for (const first of range(10).map((round) => 4 * round)) {
+      const early = await Promise.all([sign(first + 1), sign(first + 2)]);
+      const mixed = [
+        ...early.map((raw) => ({ method: "eth_sendRawTransaction", params: [raw] })),
+        { method: "eth_gasPrice" },
+      ];
+      for (const { error } of await post<Answer[]>(other.url, JSON.stringify(mixed))) assert.equal(error, undefined);
+      const raws = await Promise.all([sign(first), sign(first + 3)]);
+      for (const raw of raws) await call(other.url, "eth_sendRawTransaction", raw);
+      await runs(raws[1]);
+    }
+  });
+
   await t.test("all else is refused, with its cause", async () => {
     const early = await payment(from, to, 9);
     await new Client(devnet.genesis).send(Key.generate(), hexToBytes(early), { nonce: 0xea71n << 48n });

@@ -15,6 +15,8 @@ use crate::chain::Draft;
 pub struct Carry {
     pub deposits: Deposits,
     pub waiting: Waiting,
+    /// The number of the first queued message that no block has had room for.
+    pub deferred: Option<u64>,
 }
 
 impl Carry {

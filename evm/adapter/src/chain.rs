@@ -114,6 +114,15 @@ impl Chain {
         self.unfinal.back().map_or(&self.safe, |built| &built.block)
     }
 
+    pub fn safe(&self) -> &Block {
+        &self.safe
+    }
+
+    /// Those of the blocks after the safe one, and of the open one.
+    pub fn drafts(&self) -> impl Iterator<Item = &Draft> {
+        self.unfinal.iter().map(|built| &built.draft).chain([&self.draft])
+    }
+
     /// What the head hands on.
     pub fn carry(&self) -> &Carry {
         self.unfinal.back().map_or(&self.safe_carry, |built| &built.carry)
@@ -136,14 +145,14 @@ impl Chain {
         self.unfinal.push_back(Built { closed, block, draft: mem::take(&mut self.draft), carry });
     }
 
-    /// Returns the numbers and drafts of the blocks that have become final.
-    pub fn finalize(&mut self, through: Cursor) -> Vec<(u64, Draft)> {
+    /// Returns the blocks that have become final, with their drafts.
+    pub fn finalize(&mut self, through: Cursor) -> Vec<(Block, Draft)> {
         let mut drafts = Vec::new();
         while let Some(Built { closed, block, draft, carry }) =
             self.unfinal.pop_front_if(|built| built.closed <= through)
         {
             self.unsettled.push_back((closed, block.hash));
-            drafts.push((block.number, draft));
+            drafts.push((block.clone(), draft));
             (self.safe, self.safe_carry) = (block, carry);
         }
         self.unsettled.drain(..self.unsettled.len().saturating_sub(MAX_UNSETTLED));

@@ -4,6 +4,7 @@
 
 mod ahead;
 mod earlier;
+mod forced;
 mod open;
 mod resume;
 
@@ -12,7 +13,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use alloy_eips::BlockNumberOrTag;
 use anyhow::{Result, bail};
 use tidewater_client::{Client, Cursor, Error, Event, FeedOptions, Level};
-use tidewater_rules::{Position, Slot};
+use tidewater_rules::{Position, QueuedMessage, Slot};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -82,7 +83,8 @@ impl Driver {
         let feed = self.client.feed(FeedOptions { after: safe.closed()?, ..FeedOptions::default() });
         let mut ahead = Ahead::start(feed, self.pool.clone(), self.chain_id, self.head.batches_read.clone());
         info!("executing from block {}", safe.number + 1);
-        let mut run = Run { driver: self, chain: Chain::new(finalized.hash, safe, carry), open: None, stored, awaited };
+        let chain = Chain::new(finalized.hash, safe, carry);
+        let mut run = Run { driver: self, chain, open: None, final_messages: Vec::new(), stored, awaited };
         loop {
             let Read { cursor, event, offers, batches } = ahead.next().await?;
             run.apply(cursor, event, offers).await?;
@@ -125,6 +127,8 @@ struct Run<'a> {
     driver: &'a Driver,
     chain: Chain,
     open: Option<Open>,
+    /// Those of one final block, read again because some were deferred.
+    final_messages: Vec<QueuedMessage>,
     /// The engine has blocks up to this number from an earlier run. Its head stays there, unless one of them has lost.
     stored: u64,
     /// The slot in which the log ended when this run began, until its block is final. A branch that loses may close it early.
@@ -162,8 +166,8 @@ impl Run<'_> {
         }
         self.announce();
         self.driver.head.pass(cursor.position());
-        for (number, draft) in &made_final {
-            self.driver.pool.finalize(*number, draft).await?;
+        for (block, draft) in &made_final {
+            self.driver.pool.finalize(block, draft).await?;
         }
         if made_final.iter().any(|(_, draft)| !draft.messages.is_empty()) {
             self.driver.keep(&self.chain.safe_carry.deposits).await?;

@@ -58,6 +58,9 @@ impl From<Bytes> for Offered {
     }
 }
 
+/// The hashes of the transactions that a call has run, with the gas that they used.
+pub type Ran = Vec<(B256, u64)>;
+
 /// How far an engine has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Progress {
@@ -162,9 +165,23 @@ impl Engine {
         self.call("tw_openBlock", [opening]).await
     }
 
-    /// Runs the valid ones of `offers` in the open block. Gives the hashes of all that ran, with the gas that they used.
-    pub async fn extend(&self, id: u64, offers: &[Offered]) -> Result<Vec<(B256, u64)>, RpcError> {
+    /// Runs the valid ones of `offers` in the open block.
+    pub async fn extend(&self, id: u64, offers: &[Offered]) -> Result<Ran, RpcError> {
         self.call("tw_extendBlock", (id, offers)).await
+    }
+
+    /// The same, but it stops at the first that finds no room and could have it in another block. Also gives how many it has tried.
+    pub async fn force(&self, id: u64, forced: &[Bytes]) -> Result<(Ran, usize), RpcError> {
+        self.call("tw_forceIntoBlock", (id, forced)).await
+    }
+
+    pub async fn note_deferred(&self, block: B256, message: u64) -> Result<(), RpcError> {
+        self.call("tw_noteDeferred", (block, message)).await
+    }
+
+    /// The number of the first message that a block has left to later ones.
+    pub async fn deferred_by(&self, block: B256) -> Result<Option<u64>, RpcError> {
+        self.call("tw_deferredBy", [block]).await
     }
 
     /// Stores the open block. It is the head only once it is chosen.

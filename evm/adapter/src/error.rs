@@ -60,6 +60,14 @@ impl RpcError {
         RpcError::new(RpcError::UNAVAILABLE, why)
     }
 
+    pub fn not_saved(why: impl Display) -> RpcError {
+        RpcError::unavailable(format_args!("not saved, but it may run; send it again: {why}"))
+    }
+
+    pub fn predecessor_failed() -> RpcError {
+        RpcError::not_saved("the account's entry before it has failed")
+    }
+
     pub fn behind() -> RpcError {
         RpcError::unavailable("the engine has not caught up with the log")
     }

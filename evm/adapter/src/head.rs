@@ -69,6 +69,16 @@ impl Heads {
         }
     }
 
+    /// Waits until the head has at least this number.
+    pub async fn reach(&mut self, number: u64) -> Block {
+        loop {
+            if let Some(head) = self.current().filter(|head| head.number >= number) {
+                return head;
+            }
+            self.changed().await;
+        }
+    }
+
     pub fn executed(&mut self) -> Executed {
         *self.executed.borrow_and_update()
     }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use alloy_consensus::{Transaction, TxEnvelope};
-use alloy_primitives::{Address, B256, Bytes};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use parking_lot::Mutex;
 use tidewater_client::{Client, Error, OrderedSender, SecretKey, unix_ms};
 use tidewater_rules::Refusal;
@@ -148,9 +148,7 @@ impl Pool {
 
     /// Starts a transaction on its way, unless it already is. After an error it can run only if the pool has it.
     pub async fn submit(self: &Arc<Self>, raw: &Bytes, holds_up_reads: bool) -> Result<Ticket, RpcError> {
-        let transaction = decode(raw, self.chain_id).map_err(refused)?;
-        let signed = Signed::recover(&transaction, raw.clone());
-        let signed = Arc::new(signed.ok_or_else(RpcError::bad_signature)?);
+        let (transaction, signed) = self.recover(raw)?;
         let (nonce, mut known) = (signed.claim.nonce, None);
         let ticket = match self.sent_in_turn(&signed.hash) {
             Some(repeated) => repeated,
@@ -163,6 +161,21 @@ impl Pool {
             false => Ok(ticket.clone()),
         };
         self.at_head(signed.from, &mut self.head.clone(), &mut known, Instant::now() + PATIENCE, is_unused).await?
+    }
+
+    fn recover(&self, raw: &Bytes) -> Result<(TxEnvelope, Arc<Signed>), RpcError> {
+        let transaction = decode(raw, self.chain_id).map_err(refused)?;
+        let signed = Signed::recover(&transaction, raw.clone()).ok_or_else(RpcError::bad_signature)?;
+        Ok((transaction, Arc::new(signed)))
+    }
+
+    /// Signs a new entry for a transaction whose last one has failed only for its predecessor. That one is often a repeat, which a
+    /// gateway's admission has refused because it has run already.
+    pub async fn submit_again(self: &Arc<Self>, raw: &Bytes, deadline: Instant) -> Result<Ticket, RpcError> {
+        self.run_all_saved(deadline).await?;
+        let (transaction, signed) = self.recover(raw)?;
+        let submission = Submission { account: self.account(signed.from), signed, transaction, is_resend: false };
+        self.send_in_turn(&submission, SHORT_GAP_WAIT, &mut None).await
     }
 
     /// Leaves in `judged` the state on which it has sent the transaction in its turn.
@@ -220,7 +233,7 @@ impl Pool {
                 if *is_resend && !backlog.get(&hash).is_some_and(Held::is_kept) {
                     return Err(RpcError::refused("it is kept no longer"));
                 }
-                backlog.judge(signed, state).map(|verdict| (verdict, head.gas_limit))
+                backlog.judge(signed, state, head, U256::ZERO).map(|verdict| (verdict, head.gas_limit))
             };
             // A sound engine is not to blame for the time that the turn and the room have taken.
             let read_by = || self.head.clone().current().map_or(deadline, |_| Instant::now() + PATIENCE);
@@ -263,7 +276,9 @@ impl Pool {
         }
         let room = self.ahead_room.clone().try_acquire_many_owned(signed.raw.len() as u32);
         let (true, Ok(room)) = (can_wait, room) else { return Ok(None) };
-        self.backlog.lock().check_free(signed)?;
+        let is_free = |head: &Block, state: &State| self.backlog.lock().check_free(signed, state, head);
+        self.at_head(signed.from, &mut self.head.clone(), &mut turn.state, Instant::now() + PATIENCE, is_free)
+            .await??;
         let ticket = self.send(&mut turn.sender, waiting_nonce(unix_ms()), submission, None).await?;
         if let Some(held) = self.backlog.lock().get_mut(&signed.hash) {
             held.waiting_room.push(room);
@@ -280,8 +295,8 @@ impl Pool {
 
     pub async fn next_nonce(&self, address: Address) -> Result<u64, RpcError> {
         let deadline = Instant::now() + PATIENCE;
-        self.catch_up(deadline).await?;
-        let next = |head: &Block, state: &State| self.backlog.lock().unused(address, state, head.next_base_fee());
+        self.run_all_saved(deadline).await?;
+        let next = |head: &Block, state: &State| self.backlog.lock().unused(address, state, head);
         self.at_head(address, &mut self.head.clone(), &mut None, deadline, next).await
     }
 
@@ -365,7 +380,12 @@ impl Pool {
         let (pool, hash) = (self.clone(), signed.hash);
         tokio::spawn(async move {
             if let Err(why) = sent.promise().await {
-                let why = RpcError::unavailable(format_args!("not saved, but it may run; send it again: {why}"));
+                let why = match why {
+                    Error::Unknown { last, .. } if matches!(*last, Error::Refused(Refusal::PredecessorMissing)) => {
+                        RpcError::predecessor_failed()
+                    }
+                    why => RpcError::not_saved(why),
+                };
                 pool.backlog.lock().failed(&hash, &entry, why);
             }
         });

@@ -17,6 +17,7 @@ use tokio::{
 use self::polls::LeftPolls;
 use crate::{
     batched::Batched,
+    block::Block,
     engine::{Engine, Progress, STILL_OPEN},
     error::RpcError,
     head::Heads,
@@ -143,10 +144,11 @@ impl Reader {
         Ok(found.map(|number| number.to()))
     }
 
-    async fn reach(&self, heads: &mut Heads, number: u64, deadline: Instant) -> Result<(), RpcError> {
-        while heads.current().is_none_or(|head| head.number < number) {
-            timeout_at(deadline, heads.changed()).await.map_err(|_| RpcError::behind())?;
-        }
-        Ok(())
+    pub async fn head(&self) -> Result<Block, RpcError> {
+        self.reach(&mut self.heads.clone(), 0, Instant::now() + PATIENCE).await
+    }
+
+    async fn reach(&self, heads: &mut Heads, number: u64, deadline: Instant) -> Result<Block, RpcError> {
+        timeout_at(deadline, heads.reach(number)).await.map_err(|_| RpcError::behind())
     }
 }

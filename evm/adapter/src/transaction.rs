@@ -68,6 +68,16 @@ impl Signed {
         let fits_a_block = check_limits(transaction, &Block { gas_limit: u64::MAX, ..Block::default() }).is_ok();
         Some(Signed { raw, hash: *transaction.tx_hash(), from, claim: Claim::of(transaction, from), fits_a_block })
     }
+
+    /// Whether the chain of `head` has room for it at all.
+    pub fn fits(&self, head: &Block) -> bool {
+        self.fits_a_block && self.claim.gas <= head.gas_limit
+    }
+
+    /// Whether it could run in the block after `head`, if its turn came while its sender has `balance`.
+    pub fn can_run(&self, balance: U256, head: &Block) -> bool {
+        self.fits(head) && self.claim.fee_cap >= head.next_base_fee().into() && self.claim.cost <= balance
+    }
 }
 
 /// What a transaction takes from its sender: nonces, and at most so much of the balance.
@@ -76,6 +86,7 @@ pub(crate) struct Claim {
     pub nonce: u64,
     pub next_nonce: u64,
     pub cost: U256,
+    pub gas: u64,
     pub fee_cap: u128,
     pub tip: u128,
 }
@@ -98,6 +109,7 @@ impl Claim {
             nonce,
             next_nonce,
             cost: fee.saturating_add(transaction.value()),
+            gas: transaction.gas_limit(),
             fee_cap,
             tip: transaction.priority_fee_or_price(),
         }

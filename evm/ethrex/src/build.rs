@@ -132,6 +132,24 @@ impl Builder {
         Ok(self.preload(blockchain.store())?)
     }
 
+    /// Stops at the first that finds no room and could have it in another block. Gives how many it has tried.
+    pub fn force(&mut self, forced: Vec<Option<Transaction>>, blockchain: &Blockchain) -> Result<usize, ChainError> {
+        let mut tried = 0;
+        for transaction in forced {
+            if let Some(transaction) = transaction {
+                if !self.has_room(&transaction) && transaction.gas_limit() <= self.block.payload.header.gas_limit {
+                    break;
+                }
+                if let Ok(sender) = transaction.sender(&NativeCrypto) {
+                    self.run_with_those_due(MempoolTransaction::new(transaction, sender), blockchain)?;
+                }
+            }
+            tried += 1;
+        }
+        self.preload(blockchain.store())?;
+        Ok(tried)
+    }
+
     fn preload(&mut self, store: &Store) -> Result<(), StoreError> {
         let (trie, accounts) =
             (store.open_state_trie(self.parent.state_root)?, &self.block.vm.db.current_accounts_state);
@@ -171,13 +189,21 @@ impl Builder {
         Ok(())
     }
 
+    fn size_with(&self, transaction: &Transaction) -> u64 {
+        self.block.payload_size + transaction.encode_canonical_len() as u64 + TRANSACTION_FRAMING
+    }
+
+    fn has_room(&self, transaction: &Transaction) -> bool {
+        transaction.gas_limit() <= self.block.remaining_gas
+            && self.size_with(transaction) + BLOCK_FRAMING <= MAX_RLP_BLOCK_SIZE
+    }
+
     /// Whether it ran. A failure that another engine might not have, such as the disk's, must fail the block and skip nothing.
     fn run_or_skip(&mut self, tx: MempoolTransaction, blockchain: &Blockchain) -> Result<bool, ChainError> {
-        let block = &mut self.block;
-        let size = block.payload_size + tx.encode_canonical_len() as u64 + TRANSACTION_FRAMING;
-        if tx.gas_limit() > block.remaining_gas || size + BLOCK_FRAMING > MAX_RLP_BLOCK_SIZE {
+        if !self.has_room(&tx) {
             return Ok(false);
         }
+        let (size, block) = (self.size_with(&tx), &mut self.block);
         let tip = tx.effective_gas_tip(block.payload.header.base_fee_per_gas).unwrap_or_default();
         match blockchain.apply_tx_to_payload(HeadTransaction { tx, tip }, block) {
             Ok(()) => block.payload_size = size,

@@ -44,6 +44,24 @@ pub fn rules_of(block: H256, store: &Store) -> Result<u32, StoreError> {
     Ok(noted.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes))
 }
 
+fn deferred_key(block: H256) -> Vec<u8> {
+    [b"tidewater/deferred/", block.as_bytes()].concat()
+}
+
+/// `tw_noteDeferred`: takes a block's hash, and the number of the first message that it has had no room for.
+pub fn note_deferred(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let (block, message): (H256, u64) = serde_json::from_value(json!(call.params))?;
+    store.write(MISC_VALUES, deferred_key(block), message.to_le_bytes().into())?;
+    Ok(Value::Null)
+}
+
+/// `tw_deferredBy`.
+pub fn deferred_by(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let [block]: [H256; 1] = serde_json::from_value(json!(call.params))?;
+    let noted = store.read(MISC_VALUES, deferred_key(block))?;
+    Ok(json!(noted.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes)))
+}
+
 /// `tw_skippedBy`: the numbers of the blocks that skipped a transaction. A rewind may have replaced some.
 pub fn skipped_by(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
     let [hash]: [H256; 1] = serde_json::from_value(json!(call.params))?;

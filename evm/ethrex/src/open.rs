@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use alloy_primitives::Bytes;
 use ethrex_blockchain::error::ChainError;
 use ethrex_common::{
     Address, H256,
@@ -84,7 +85,7 @@ impl Open {
         Ok(json!(id))
     }
 
-    /// `tw_extendBlock`. After an error no block is open.
+    /// `tw_extendBlock`.
     pub fn extend(&self, call: &RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
         let Some([id, Value::Array(offers)]) = call.params.as_deref() else {
             return Err(RpcErr::BadParams("expected a block's id and a list of transactions".into()));
@@ -95,13 +96,25 @@ impl Open {
             Ok(Transaction::decode_canonical(&raw).ok().map(|transaction| Offer { transaction, sender, waits }))
         };
         let offers = offers.par_iter().map(decode).filter_map(Result::transpose).collect::<Result<_, RpcErr>>()?;
+        Ok(self.grow(u64::deserialize(id)?, |builder| builder.offer(offers, &context.blockchain))?.0)
+    }
+
+    /// `tw_forceIntoBlock`.
+    pub fn force(&self, call: &RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
+        let (id, raws): (u64, Vec<Bytes>) = serde_json::from_value(json!(call.params))?;
+        let forced = raws.iter().map(|raw| Transaction::decode_canonical(raw).ok()).collect();
+        Ok(json!(self.grow(id, |builder| builder.force(forced, &context.blockchain))?))
+    }
+
+    /// Shows what `run` adds to the block, and gives that with its result. After an error no block is open.
+    fn grow<T>(&self, id: u64, run: impl FnOnce(&mut Builder) -> Result<T, ChainError>) -> Result<(Value, T), RpcErr> {
         let mut current = self.builder.lock();
-        let (id, mut builder) = take(&mut current, u64::deserialize(id)?)?;
-        builder.offer(offers, &context.blockchain).map_err(failed)?;
+        let (id, mut builder) = take(&mut current, id)?;
+        let result = run(&mut builder).map_err(failed)?;
         let mut shown = self.shown.lock();
         let new = Arc::make_mut(shown.as_mut().expect("it is set with the builder")).catch_up(&mut builder);
         *current = Some((id, builder));
-        Ok(new.iter().map(|ran| json!((ran.transaction.hash(&NativeCrypto), ran.gas_used))).collect())
+        Ok((new.iter().map(|ran| json!((ran.transaction.hash(&NativeCrypto), ran.gas_used))).collect(), result))
     }
 
     /// `tw_closeBlock`. Gives the header.

@@ -74,6 +74,7 @@ async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
     let result = match call.method.as_str() {
         "tw_openBlock" => open.open(&call, context),
         "tw_extendBlock" => metrics::timed("tw_extendBlock", || open.extend(&call, context)),
+        "tw_forceIntoBlock" => metrics::timed("tw_extendBlock", || open.force(&call, context)),
         "tw_closeBlock" => written(metrics::timed("tw_closeBlock", || open.close(&call, receipts, context)), store),
         "tw_dropBlock" => Ok(open.drop_block()),
         "tw_progress" => open.look(view, store).await.map(|(head, shown)| {
@@ -84,6 +85,8 @@ async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
             open.follow_head(store).await.and(chosen)
         }
         "tw_keepDeposits" => written(notes::keep_deposits(&call, store), store),
+        "tw_noteDeferred" => written(notes::note_deferred(&call, store), store),
+        "tw_deferredBy" => notes::deferred_by(&call, store),
         "tw_keptDeposits" => notes::kept_deposits(store),
         "tw_unnotedThrough" => notes::unnoted_through(store).map(Value::from).map_err(RpcErr::from),
         "tw_noteEarlier" => written(notes::note_earlier(&call, store).await, store),

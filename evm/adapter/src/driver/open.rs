@@ -1,15 +1,17 @@
 //! Feeds a slot to the engine's open block as it arrives, and closes that block.
 
+use std::mem;
+
 use alloy_primitives::{B256, Bytes};
 use anyhow::{Context, Result};
 use tidewater_client::Cursor;
 use tracing::debug;
 
-use super::Run;
+use super::{Run, forced::FORCED_RULES};
 use crate::{
     block::{OPEN_RULES, Origin},
     carry::waiting_in,
-    engine::{Offered, Opening},
+    engine::{Offered, Opening, Ran},
 };
 
 /// What the engine has of the draft.
@@ -17,6 +19,8 @@ pub struct Open {
     id: u64,
     offered: usize,
     ran: Vec<B256>,
+    /// The first message that it has had no room for.
+    deferred: Option<u64>,
 }
 
 impl Run<'_> {
@@ -43,6 +47,7 @@ impl Run<'_> {
         if number <= self.stored {
             let block = engine.block(number.into()).await?;
             if block.origin == origin {
+                carry.deferred = engine.deferred_by(block.hash).await?;
                 self.chain.extend(closed, block, carry);
                 return Ok(());
             }
@@ -53,8 +58,13 @@ impl Run<'_> {
             self.open = None;
         }
         self.execute(origin.clone(), last).await?;
-        let Open { id, offered, ran } = self.open.take().context("no block is open")?;
+        let Open { id, offered, ran, deferred } = self.open.take().context("no block is open")?;
         let block = engine.close(id, &origin).await?;
+        if let Some(message) = deferred {
+            // Before the block becomes the head, which a restart goes on from.
+            engine.note_deferred(block.hash, message).await?;
+        }
+        carry.deferred = deferred;
         debug!(number, slot = %self.chain.draft.slot, offered, ran = ran.len(), "closed a block");
         self.chain.draft.mark(ran);
         self.chain.extend(closed, block, carry);
@@ -63,17 +73,8 @@ impl Run<'_> {
 
     /// Opens the block if need be, and offers it the draft's new transactions and then `last`.
     async fn execute(&mut self, origin: Origin, last: Vec<Bytes>) -> Result<()> {
-        let (driver, draft, mut offers) = (self.driver, &self.chain.draft, Vec::new());
-        let open = match &mut self.open {
-            Some(open) => open,
-            none => {
-                let (parent, carry) = (self.chain.head(), self.chain.carry());
-                let credits = carry.clone().credit(draft, driver.chain_id);
-                let opening = Opening::new(parent, draft.time_ms, draft.rules, origin, credits);
-                offers.extend(carry.waiting.first(draft).map(|raw| Offered { waits: true, ..raw.clone().into() }));
-                none.insert(Open { id: driver.engine.open(&opening).await?, offered: 0, ran: Vec::new() })
-            }
-        };
+        let mut offers = if self.open.is_none() { self.begin(origin).await? } else { Vec::new() };
+        let (driver, draft, open) = (self.driver, &self.chain.draft, self.open.as_mut().context("no block is open")?);
         let (new, carried) = (&draft.offers[open.offered..], offers.len());
         let senders = driver.pool.senders(new);
         offers.extend(new.iter().zip(senders).map(|(offer, sender)| Offered { sender, ..offer.raw.clone().into() }));
@@ -81,12 +82,34 @@ impl Run<'_> {
             offers[carried + place].waits = draft.rules >= OPEN_RULES;
         }
         offers.extend(last.into_iter().map(Offered::from));
-        open.offered = draft.offers.len();
+        let first_new = mem::replace(&mut open.offered, draft.offers.len());
         if !offers.is_empty() {
             let ran = driver.engine.extend(open.id, &offers).await?;
-            driver.pool.note_gas(&ran);
-            open.ran.extend(ran.into_iter().map(|(hash, _)| hash));
+            self.note_ran(&ran);
+            driver.pool.note_skipped(&self.chain.draft.offers[first_new..], ran.iter().map(|(hash, _)| hash));
         }
         Ok(())
+    }
+
+    /// Opens the block, and runs the forced transactions. Gives the entries of earlier blocks that wait.
+    async fn begin(&mut self, origin: Origin) -> Result<Vec<Offered>> {
+        let (parent, carry, draft) = (self.chain.head(), self.chain.carry(), &self.chain.draft);
+        let credits = carry.clone().credit(draft, self.driver.chain_id);
+        let waiting = carry.waiting.first(draft).map(|raw| Offered { waits: true, ..raw.clone().into() }).collect();
+        let id = self.driver.engine.open(&Opening::new(parent, draft.time_ms, draft.rules, origin, credits)).await?;
+        self.open = Some(Open { id, offered: 0, ran: Vec::new(), deferred: None });
+        if draft.rules >= FORCED_RULES {
+            let messages = draft.offers.iter().take_while(|offer| offer.entry.is_none()).count();
+            let deferred = self.force(id).await?;
+            let open = self.open.as_mut().context("no block is open")?;
+            (open.offered, open.deferred) = (messages, deferred);
+            self.driver.pool.note_skipped(&self.chain.draft.offers[..messages], open.ran.iter());
+        }
+        Ok(waiting)
+    }
+
+    pub(super) fn note_ran(&mut self, ran: &Ran) {
+        self.driver.pool.note_ran(ran);
+        self.open.iter_mut().for_each(|open| open.ran.extend(ran.iter().map(|(hash, _)| hash)));
     }
 }

@@ -18,6 +18,8 @@ use crate::{
 
 #[derive(Deserialize)]
 struct Body {
+    #[serde(flatten)]
+    block: Block,
     transactions: HashSet<B256>,
 }
 
@@ -30,7 +32,11 @@ impl Driver {
             let parent = safe.number.saturating_sub(WAITING_BLOCKS);
             self.read_again(parent, safe.number, |draft| drop(waiting.advance(draft))).await?;
         }
-        Ok(Carry { deposits: self.deposits_of(safe).await?, waiting })
+        Ok(Carry {
+            deposits: self.deposits_of(safe).await?,
+            waiting,
+            deferred: self.engine.deferred_by(safe.hash).await?,
+        })
     }
 
     /// Shows the pool the final blocks that it has missed, as far back as anything can be pending.
@@ -43,7 +49,7 @@ impl Driver {
             let ran: Body = self.engine.call("eth_getBlockByNumber", (U64::from(number), false)).await?;
             let skipped = draft.offers.iter().filter(|offer| !ran.transactions.contains(&offer.hash));
             self.pool.read(&Vec::from_iter(skipped.cloned())).await?;
-            self.pool.finalize(number, &draft).await?;
+            self.pool.finalize(&ran.block, &draft).await?;
         }
         Ok(())
     }
@@ -58,24 +64,28 @@ impl Driver {
         let mut deposits = kept.filter(|kept| kept.messages <= safe.messages()).unwrap_or_default();
         let mut parent = 0;
         while deposits.messages < safe.messages() {
-            // Bisects for the next block that has messages.
-            let mut next = safe.number;
-            while parent + 1 < next {
-                let middle = parent.midpoint(next);
-                match self.engine.block(middle.into()).await?.messages() > deposits.messages {
-                    true => next = middle,
-                    false => parent = middle,
-                }
-            }
-            ensure!(parent < next, Error::LostCursor);
+            let next = self.block_with_message(deposits.messages, parent, safe.number).await?;
             let take = |draft: &Draft| {
                 draft.messages.iter().for_each(|message| _ = deposits.take(message, draft.rules, self.chain_id));
             };
-            self.read_again(parent, next, take).await?;
+            self.read_again(next - 1, next, take).await?;
             self.keep(&deposits).await?;
             parent = next;
         }
         Ok(deposits)
+    }
+
+    /// Bisects for the number of the block whose slot has a message. It lies after `before`, and is at most `last`.
+    pub(super) async fn block_with_message(&self, message: u64, mut before: u64, mut last: u64) -> Result<u64> {
+        while before + 1 < last {
+            let middle = before.midpoint(last);
+            match self.engine.block(middle.into()).await?.messages() > message {
+                true => last = middle,
+                false => before = middle,
+            }
+        }
+        ensure!(before < last, Error::LostCursor);
+        Ok(last)
     }
 
     /// Gives the drafts of the final blocks after the one numbered `parent`, up to `last`.

@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, SetOnce};
 
 use super::{Account, queue::MAX_AHEAD, states::State};
 use crate::{
+    block::Block,
     carry::{self, WAITING_BLOCKS, is_waiting},
     chain::{Draft, Offer},
     error::RpcError,
@@ -59,7 +60,10 @@ pub struct Held {
     pub signed: Arc<Signed>,
     /// A transaction that has run keeps its place until that is final, since a rewind makes it pending again.
     pub places: Vec<Place>,
+    /// Set once a final block has skipped it, if the adapters are to send it again.
     skipped: Option<Skipped>,
+    /// Whether the engine has passed over an entry of it that does not wait, in a block that need not be final.
+    pub was_skipped: bool,
     /// For how many more blocks a final entry of it waits in the log.
     waits_for: u64,
     /// Dropped when it waits no longer.
@@ -125,7 +129,7 @@ impl Held {
         self.waits_for > 0 || self.places.iter().any(Place::is_early)
     }
 
-    /// Whether it may run whatever the adapters do. Then no other can have its nonce.
+    /// Whether it may run whatever the adapters do.
     pub fn is_in_log(&self) -> bool {
         self.waits_for > 0 || !self.places.is_empty()
     }
@@ -206,6 +210,7 @@ impl Backlog {
             signed: signed.clone(),
             places: Vec::new(),
             skipped: None,
+            was_skipped: false,
             waits_for: 0,
             waiting_room: Vec::new(),
             is_being_resent: false,
@@ -250,7 +255,7 @@ impl Backlog {
         }
     }
 
-    /// The log has an entry or a message. If a rival came first, the ticket waits for their block to be final.
+    /// The log has an entry or a message. If a rival came first, the ticket waits until it runs, or its block is final.
     pub fn read(&mut self, signed: &Arc<Signed>, offer: &Offer) {
         let is_ahead = |rival: &Held| rival.waits_for > 0 || rival.places.iter().any(|place| place.cursor.is_some());
         let (is_contested, sighting) = (self.rivals(signed).any(is_ahead), self.sightings + 1);
@@ -261,9 +266,18 @@ impl Backlog {
         }
     }
 
+    /// The open block has run it, so no rival has come first.
+    pub fn ran(&mut self, hash: &B256, gas_used: u64) {
+        for place in self.get_mut(hash).into_iter().flat_map(|held| &mut held.places) {
+            place.room.iter_mut().for_each(|share| share.shrink(gas_used));
+            _ = place.ticket.set(Ok(()));
+        }
+    }
+
     /// `None` undoes all that is not final.
     pub fn rewind(&mut self, to: Option<Cursor>) {
         self.places().filter(|place| place.cursor > to).for_each(|place| place.cursor = None);
+        self.held.values_mut().for_each(|held| held.was_skipped = false);
     }
 
     /// Frees the room of what a closed slot has, so that the next slot fills while this one is executed.
@@ -305,15 +319,17 @@ impl Backlog {
     }
 
     /// Keeps what a final block has skipped, and lets go of what can run no more. An account with no state counts as sound.
-    pub fn finalize(&mut self, number: u64, block: &Draft, states: &HashMap<Address, State>) {
-        let passed = number - self.final_block();
-        self.last_final = Some((number, block.slot));
+    pub fn finalize(&mut self, header: &Block, block: &Draft, states: &HashMap<Address, State>) {
+        let passed = header.number - self.final_block();
+        self.last_final = Some((header.number, block.slot));
         let waiting: HashSet<B256> = carry::waiting_in(block).map(|(_, offer)| offer.hash).collect();
         let (mut used, mut closed, mut kept_bytes) = (Vec::new(), Vec::new(), 0);
         // Those that wait in the log before the entry at hand. One that cannot pay is not kept, but may yet be paid and run.
         let mut ahead = HashSet::new();
+        // Those that the next block could not run, and those of them that have missed their turn or fit no block.
+        let (mut stuck, mut passed_over) = (HashSet::new(), HashSet::new());
         for held in self.held.values_mut() {
-            let Signed { from, hash, claim, fits_a_block, .. } = *held.signed;
+            let Signed { from, hash, claim, .. } = *held.signed;
             if states.get(&from).is_some_and(|state| state.nonce > claim.nonce) {
                 used.push(hash);
                 continue;
@@ -322,8 +338,13 @@ impl Backlog {
             let suits = |state: &State| {
                 state.balance >= claim.cost && !state.balance.is_zero() && claim.nonce - state.nonce < MAX_AHEAD
             };
-            let is_sound = fits_a_block && states.get(&from).is_none_or(suits);
-            ahead.extend((held.waits_for > passed).then_some(hash));
+            let (state, fits) = (states.get(&from), held.signed.fits(header));
+            let is_sound = fits && state.is_none_or(suits);
+            if let Some(state) = state.filter(|state| !held.signed.can_run(state.balance, header)) {
+                stuck.insert(hash);
+                passed_over.extend((!fits || state.nonce == claim.nonce).then_some(hash));
+            }
+            ahead.extend((held.waits_for > passed && !passed_over.contains(&hash)).then_some(hash));
             held.waits_for =
                 if waiting.contains(&hash) { WAITING_BLOCKS - 1 } else { held.waits_for.saturating_sub(passed) };
             held.skipped.iter_mut().for_each(|skipped| skipped.age += passed);
@@ -335,8 +356,10 @@ impl Backlog {
         used.iter().for_each(|hash| self.outdate(hash));
         closed.sort_by_key(|(.., place)| place.order());
         for (hash, is_sound, place) in closed {
-            let will_run = place.is_owed_a_run() && is_sound && self.keep(&hash, &place, &ahead, &mut kept_bytes);
-            ahead.extend(waiting.get(&hash));
+            let is_behind = |held: &Held| self.rivals(&held.signed).any(|rival| ahead.contains(&rival.signed.hash));
+            let is_wanted = place.is_owed_a_run() && is_sound && !self.get(&hash).is_some_and(is_behind);
+            let will_run = is_wanted && self.keep(&hash, &place, &stuck, &mut kept_bytes);
+            ahead.extend(waiting.get(&hash).filter(|hash| !passed_over.contains(*hash)));
             let why = match waiting.contains(&hash) {
                 true => "another took its nonce first; it may run only if that one does not",
                 false => "it has not run, and is not kept; send it again",
@@ -352,13 +375,17 @@ impl Backlog {
     }
 
     /// It replaces a rival that an earlier block has skipped. One that this block has skipped first, or that waits, stays.
-    fn keep(&mut self, hash: &B256, place: &Place, ahead: &HashSet<B256>, kept_bytes: &mut usize) -> bool {
+    /// But one that is `stuck` yields to one that is not, so that a stale copy cannot push out its replacement.
+    fn keep(&mut self, hash: &B256, place: &Place, stuck: &HashSet<B256>, kept_bytes: &mut usize) -> bool {
         let (Some(held), Some((_, entry))) = (self.get(hash), &place.entry) else { return false };
         let rivals = Vec::from_iter(self.rivals(&held.signed).filter(|rival| rival.skipped.is_some()));
         let bytes = if held.skipped.is_some() { 0 } else { held.bytes() };
-        let stays = |rival: &&Held| rival.skipped_ago() == Some(0) || rival.waits_for > 0;
-        let is_behind = self.rivals(&held.signed).any(|rival| ahead.contains(&rival.signed.hash));
-        if is_behind || rivals.iter().any(stays) || *kept_bytes + bytes > KEPT_BYTES {
+        let stays = |rival: &&Held| match [&rival.signed.hash, hash].map(|hash| stuck.contains(hash)) {
+            [false, false] => rival.skipped_ago() == Some(0) || rival.waits_for > 0,
+            [true, true] => rival.signed.claim.fee_cap >= held.signed.claim.fee_cap,
+            [_, is_stuck] => is_stuck,
+        };
+        if rivals.iter().any(stays) || *kept_bytes + bytes > KEPT_BYTES {
             return false;
         }
         *kept_bytes += bytes;
@@ -372,12 +399,12 @@ impl Backlog {
     }
 
     /// The skipped transactions that could run now, since no gap and no fee cap is in their way.
-    pub fn runnable(&self, states: &HashMap<Address, State>, base_fee: u64) -> Vec<&Held> {
-        let of_account = |(&from, state): (&Address, &State)| {
-            let unused = self.unused(from, state, base_fee);
-            self.of(from, state.nonce).take_while(move |held| held.signed.claim.nonce < unused)
-        };
-        states.iter().flat_map(of_account).filter(|held| held.skipped.is_some() && held.is_kept()).collect()
+    pub fn runnable(&self, states: &HashMap<Address, State>, head: &Block) -> Vec<&Held> {
+        let in_turn = states.iter().flat_map(|(&from, state)| {
+            let unused = self.unused_after(0, from, state, head);
+            self.viable(from, state, head).take_while(move |held| held.signed.claim.nonce < unused)
+        });
+        in_turn.filter(|held| held.skipped.is_some() && held.is_kept()).collect()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Keeps the backlog in step with the log, and sends again what the blocks have skipped.
 
 use std::{
+    collections::HashSet,
     mem,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -24,6 +25,7 @@ use super::{
 use crate::{
     block::Block,
     chain::{Draft, Offer},
+    engine::Ran,
     error::RpcError,
     reader::PATIENCE,
     transaction::{Signed, check_limits, decode},
@@ -80,6 +82,12 @@ impl Pool {
         timeout_at(deadline, times.wait_for(|time_ms| *time_ms > now)).await.map(drop).map_err(late)
     }
 
+    /// Waits until the engine has been offered all that was saved before this call. Any of it can use any account's nonce.
+    pub async fn run_all_saved(&self, deadline: Instant) -> Result<(), RpcError> {
+        self.catch_up(deadline).await?;
+        timeout_at(deadline, self.head.drained()).await.map_err(|_| RpcError::behind())
+    }
+
     pub fn rewind(&self, to: Option<Cursor>) {
         self.log_time_ms.send_replace(0);
         self.backlog.lock().rewind(to);
@@ -89,12 +97,17 @@ impl Pool {
         self.backlog.lock().make_room(slot);
     }
 
-    /// Takes the hashes of what has run in the open block, with the gas that it has used.
-    pub fn note_gas(&self, ran: &[(B256, u64)]) {
+    /// Takes what has run in the open block.
+    pub fn note_ran(&self, ran: &Ran) {
         let mut backlog = self.backlog.lock();
-        for (hash, gas) in ran {
-            let places = backlog.get_mut(hash).into_iter().flat_map(|held| &mut held.places);
-            places.flat_map(|place| &mut place.room).for_each(|share| share.shrink(*gas));
+        ran.iter().for_each(|(hash, gas)| backlog.ran(hash, *gas));
+    }
+
+    /// Takes what the open block has just been offered, and the hashes of those that ran.
+    pub fn note_skipped<'a>(&self, offers: &[Offer], ran: impl Iterator<Item = &'a B256>) {
+        let (ran, mut backlog) = (HashSet::<_>::from_iter(ran), self.backlog.lock());
+        for offer in offers.iter().filter(|offer| offer.waits_as.is_none() && !ran.contains(&offer.hash)) {
+            backlog.get_mut(&offer.hash).into_iter().for_each(|held| held.was_skipped = true);
         }
     }
 
@@ -108,16 +121,16 @@ impl Pool {
     }
 
     /// Goes by the accounts' states after that very block, so that all adapters keep the same.
-    pub async fn finalize(self: &Arc<Self>, number: u64, block: &Draft) -> Result<()> {
-        if number <= self.final_block() {
+    pub async fn finalize(self: &Arc<Self>, header: &Block, block: &Draft) -> Result<()> {
+        if header.number <= self.final_block() {
             return Ok(());
         }
         let accounts = self.backlog.lock().take_ran(block);
-        let states = self.states.after_block(number, accounts).await?;
+        let states = self.states.after_block(header.number, accounts).await?;
         let mut backlog = self.backlog.lock();
-        backlog.finalize(number, block, &states);
+        backlog.finalize(header, block, &states);
         let Some(head) = self.head.clone().current() else { return Ok(()) };
-        let runnable = backlog.runnable(&states, head.next_base_fee());
+        let runnable = backlog.runnable(&states, &head);
         let due = runnable.into_iter().filter(|held| held.is_due(self.key.public())).map(|held| held.signed.hash);
         for hash in Vec::from_iter(due) {
             backlog.get_mut(&hash).into_iter().for_each(|held| self.resend(held));
@@ -156,8 +169,8 @@ impl Pool {
         let is_due = |head: &Block, state: &State| {
             check_limits(transaction, head).map_err(refused)?;
             let backlog = self.backlog.lock();
-            backlog.check_free(signed)?;
-            let has_no_gap = backlog.unused(signed.from, state, head.next_base_fee()) > signed.claim.nonce;
+            backlog.check_free(signed, state, head)?;
+            let has_no_gap = backlog.unused(signed.from, state, head) > signed.claim.nonce;
             Ok::<_, RpcError>(has_no_gap && backlog.get(&signed.hash).is_some_and(is_ageing))
         };
         let (mut turn, deadline) = (account.turn.lock().await, Instant::now() + PATIENCE);

@@ -160,31 +160,52 @@ impl Methods {
     }
 
     /// Waits until the log shows the entry, since only there can one see that no other adapter's has taken its nonce.
-    async fn saved(&self, hash: B256, ticket: Option<Ticket>) -> Result<(), RpcError> {
+    async fn saved(&self, raw: &Bytes, hash: B256, ticket: Option<Ticket>) -> Result<(), RpcError> {
         let Some(ticket) = ticket else { return Ok(()) };
-        let waiting = self.reader.unless_hung(Instant::now() + PATIENCE, async { Ok(ticket.wait().await) });
+        let waiting = self.reader.unless_hung(Instant::now() + PATIENCE, async { Ok(self.outcome(raw, ticket).await) });
         let unknown =
             |why| RpcError::unavailable(format_args!("not known as saved, but it may run; send it again: {why}"));
         match waiting.await.map_err(unknown)? {
             Err(taken) if taken.code == RpcError::REFUSED && self.reader.block_of(hash).await?.is_some() => Ok(()),
-            outcome => outcome.clone(),
+            outcome => outcome,
+        }
+    }
+
+    /// Follows a transaction through new entries, as long as only their predecessors fail.
+    async fn outcome(&self, raw: &Bytes, mut ticket: Ticket) -> Result<(), RpcError> {
+        let mut deadline = None;
+        loop {
+            let outcome = ticket.wait().await.clone();
+            let deadline = *deadline.get_or_insert(Instant::now() + PATIENCE);
+            if outcome.as_ref().err().is_none_or(|why| *why != RpcError::predecessor_failed())
+                || Instant::now() > deadline
+            {
+                return outcome;
+            }
+            ticket = match self.pool.submit_again(raw, deadline).await {
+                Ok(ticket) => ticket,
+                // The first entry may yet be ordered, so this is no refusal.
+                Err(why) => {
+                    return self.reader.block_of(keccak256(raw)).await?.map(drop).ok_or(RpcError::not_saved(why));
+                }
+            };
         }
     }
 
     async fn send(&self, raw: &Bytes, holds_up_reads: bool) -> Result<B256, RpcError> {
         let hash = keccak256(raw);
-        self.saved(hash, self.submit(raw, holds_up_reads).await?).await.map(|()| hash)
+        self.saved(raw, hash, self.submit(raw, holds_up_reads).await?).await.map(|()| hash)
     }
 
     async fn send_for_receipt(&self, raw: Bytes, wait_ms: Option<U64>, holds_up_reads: bool) -> Result<Raw, RpcError> {
         let wait_ms = wait_ms.map(|ms| ms.to()).filter(|ms| (1..RECEIPT_WAIT_MS).contains(ms));
         let deadline = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(RECEIPT_WAIT_MS));
         let (hash, ticket) = (keccak256(&raw), self.submit(&raw, holds_up_reads).await?);
-        timeout_at(deadline, self.receipt(hash, ticket)).await.map_err(|_| RpcError::no_receipt_yet(hash))?
+        timeout_at(deadline, self.receipt(&raw, hash, ticket)).await.map_err(|_| RpcError::no_receipt_yet(hash))?
     }
 
-    async fn receipt(&self, hash: B256, ticket: Option<Ticket>) -> Result<Raw, RpcError> {
-        self.saved(hash, ticket).await?;
+    async fn receipt(&self, raw: &Bytes, hash: B256, ticket: Option<Ticket>) -> Result<Raw, RpcError> {
+        self.saved(raw, hash, ticket).await?;
         let mut heads = self.reader.heads.clone();
         heads.drained().await;
         loop {
@@ -206,6 +227,8 @@ impl Methods {
 
     /// A wallet takes `null` to mean that the transaction will not run.
     async fn transaction(&self, hash: B256) -> Result<Raw, RpcError> {
+        // While the engine is behind, so is the pool.
+        self.reader.head().await?;
         // The pool comes first, since a transaction leaves it only when the engine has it.
         let look =
             async || Ok::<_, RpcError>((self.pool.get(&hash), self.pass("eth_getTransactionByHash", [hash]).await?));

@@ -66,7 +66,9 @@ impl Preconfirmations {
             return Ok(None);
         };
         let _turn = self.searches.acquire().await?;
-        let mut is_forced = false;
+        // A message that was deferred can lie in any earlier slot.
+        let parent = self.reader.engine.block(number.saturating_sub(1).into()).await?;
+        let mut is_forced = self.reader.engine.deferred_by(parent.hash).await?.is_some();
         for blocks in [1, WAITING_BLOCKS] {
             match self.search_blocks(hash, number.saturating_sub(blocks), number).await? {
                 Some(Carrier::Entry(index, entry)) => return Ok(Some((index, entry))),

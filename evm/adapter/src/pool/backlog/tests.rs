@@ -11,20 +11,39 @@ use crate::{
 
 const FROM: Address = Address::ZERO;
 const FEE_CAP: u64 = 7;
+const GAS: u64 = 21_000;
 const LAST_SLOT: u64 = 20;
 /// The Tidewater nonces of an adapter's entry, of an early one, and of one that has bypassed the adapters.
 const MARKS: [fn(u64) -> u64; 3] = [keeping_nonce, waiting_nonce, |nonce| nonce];
 
 /// It costs 10. `variant` tells rivals apart.
 fn signed(nonce: u64, variant: u8) -> Arc<Signed> {
-    let claim =
-        Claim { nonce, next_nonce: nonce.saturating_add(1), cost: U256::from(10), fee_cap: FEE_CAP.into(), tip: 0 };
+    let claim = Claim {
+        nonce,
+        next_nonce: nonce.saturating_add(1),
+        cost: U256::from(10),
+        gas: GAS,
+        fee_cap: FEE_CAP.into(),
+        tip: 0,
+    };
     let hash = B256::left_padding_from(&[&nonce.to_be_bytes()[..], &[variant]].concat());
     Arc::new(Signed { raw: Bytes::new(), hash, from: FROM, claim, fits_a_block: true })
 }
 
 fn state(nonce: u64, balance: u64) -> State {
     State { progress: Default::default(), nonce, balance: U256::from(balance) }
+}
+
+/// The block after it has that base fee.
+fn head(base_fee: u64) -> Block {
+    Block { gas_limit: 2 * GAS, gas_used: GAS, base_fee_per_gas: base_fee, ..Block::default() }
+}
+
+/// Three rivals of [`signed`] that cannot run: for the fee cap, for the gas, and for the cost, if the balance is 99.
+fn stuck(nonce: u64) -> [Arc<Signed>; 3] {
+    let claim = signed(nonce, 7).claim;
+    [Claim { fee_cap: 1, ..claim }, Claim { gas: 3 * GAS, ..claim }, Claim { cost: U256::from(100), ..claim }]
+        .map(|claim| Arc::new(Signed { claim, raw: Bytes::new(), ..*signed(nonce, 7) }))
 }
 
 fn key(seed: u8) -> SecretKey {
@@ -69,7 +88,7 @@ impl Log {
             let (number, offers) = (self.backlog.final_block() + 1, std::mem::take(&mut self.open));
             let block = Draft { slot: Slot(number), rules: WAITING_RULES, offers, ..Draft::default() };
             let states = self.backlog.take_ran(&block).into_iter().map(|account| (account, state)).collect();
-            self.backlog.finalize(number, &block, &states);
+            self.backlog.finalize(&Block { number, ..head(FEE_CAP) }, &block, &states);
         }
     }
 
@@ -78,16 +97,20 @@ impl Log {
     }
 
     fn unused(&self, executed: u64) -> u64 {
-        self.backlog.unused(FROM, &state(executed, 0), FEE_CAP)
+        self.backlog.unused(FROM, &state(executed, 99), &head(FEE_CAP))
     }
 
     fn judge(&self, nonce: u64, state: State) -> Result<Verdict, RpcError> {
-        self.backlog.judge(&signed(nonce, 9), &state)
+        self.backlog.judge(&signed(nonce, 9), &state, &head(FEE_CAP), U256::ZERO)
+    }
+
+    fn is_free_for(&self, nonce: u64, variant: u8) -> bool {
+        self.backlog.check_free(&signed(nonce, variant), &state(0, 99), &head(FEE_CAP)).is_ok()
     }
 
     /// How many the adapter with that key would send again now.
     fn due(&self, seed: u8) -> usize {
-        let runnable = self.backlog.runnable(&[(FROM, state(0, 99))].into(), FEE_CAP);
+        let runnable = self.backlog.runnable(&[(FROM, state(0, 99))].into(), &head(FEE_CAP));
         runnable.iter().filter(|held| held.is_due(key(seed).public())).count()
     }
 }
@@ -133,18 +156,18 @@ fn an_early_transaction_holds_its_nonce_and_its_cost_for_ten_blocks() {
     let mut log = Log::default();
     log.add(&signed(1, 0), waiting_nonce);
     assert!(log.judge(2, state(0, 19)).is_err());
-    assert_eq!([0, 1].map(|executed| log.backlog.unused(FROM, &state(executed, 0), FEE_CAP + 1)), [0, 2]);
+    assert_eq!([0, 1].map(|executed| log.unused(executed)), [0, 2]);
     log.pass(WAITING_BLOCKS - 1, state(0, 99));
-    assert!(log.backlog.check_free(&signed(1, 0)).is_ok() && log.backlog.check_free(&signed(1, 1)).is_err());
+    assert!(log.is_free_for(1, 0) && !log.is_free_for(1, 1));
     log.pass(1, state(0, 99));
-    assert!(log.has(1, 0) && log.backlog.check_free(&signed(1, 1)).is_ok());
+    assert!(log.has(1, 0) && log.is_free_for(1, 1));
 }
 
 #[test]
 fn a_skipped_transaction_is_pending_until_another_takes_its_nonce() {
     let mut log = Log::of([0, 1]);
     log.pass(1, state(0, 99));
-    assert_eq!([FEE_CAP, FEE_CAP + 1].map(|base_fee| log.backlog.unused(FROM, &state(0, 0), base_fee)), [2, 0]);
+    assert_eq!([FEE_CAP, FEE_CAP + 1].map(|base_fee| log.backlog.unused(FROM, &state(0, 99), &head(base_fee))), [2, 0]);
     assert_eq!(log.judge(0, state(0, 99)), Ok(Verdict::Next));
     assert_eq!(log.add(&signed(0, 1), keeping_nonce).get(), Some(&Ok(())));
     log.pass(1, state(0, 99));
@@ -293,4 +316,64 @@ fn one_account_cannot_fill_the_room_for_skipped_transactions() {
     log.add(&other, keeping_nonce);
     log.pass(1, state(0, u64::MAX));
     assert!(log.has(0, 1), "it is dropped");
+}
+
+#[test]
+fn an_entry_that_cannot_run_holds_no_nonce_however_often_it_comes() {
+    for (mark, junk) in MARKS.into_iter().flat_map(|mark| stuck(1).map(|junk| (mark, junk))) {
+        let mut log = Log::default();
+        for _ in 0..3 {
+            log.add(&junk, mark);
+            assert_eq!((log.unused(1), log.judge(1, state(1, 99))), (1, Ok(Verdict::Next)));
+            log.pass(1, state(1, 99));
+        }
+        // The junk may come to run first, so the hash waits for the engine.
+        log.add(&junk, mark);
+        let ticket = log.add(&signed(1, 0), keeping_nonce);
+        assert_eq!((ticket.get(), log.judge(2, state(1, 99))), (None, Ok(Verdict::Next)));
+        log.backlog.ran(&signed(1, 0).hash, GAS);
+        assert_eq!(ticket.get(), Some(&Ok(())));
+    }
+}
+
+#[test]
+fn copies_of_what_the_engine_has_skipped_hold_no_nonce() {
+    let mut log = Log::default();
+    log.add(&signed(0, 0), MARKS[2]);
+    assert_eq!((log.unused(0), log.is_free_for(0, 1)), (1, false));
+    log.backlog.get_mut(&signed(0, 0).hash).unwrap().was_skipped = true;
+    log.add(&signed(0, 0), MARKS[2]);
+    assert_eq!((log.unused(0), log.is_free_for(0, 1)), (0, true));
+}
+
+#[test]
+fn a_stale_copy_does_not_push_out_its_replacement() {
+    for (mark, stale) in MARKS.into_iter().flat_map(|mark| stuck(0).map(|stale| (mark, stale))) {
+        let mut log = Log::default();
+        log.add(&stale, mark);
+        log.pass(1, state(0, 99));
+        log.add(&stale, mark);
+        let ticket = log.add(&signed(0, 0), keeping_nonce);
+        log.pass(1, state(0, 99));
+        assert_eq!(ticket.get(), Some(&Ok(())));
+        log.add(&stale, mark);
+        log.pass(1, state(0, 99));
+        assert_eq!((log.has(0, 0), log.due(1)), (true, 1));
+    }
+}
+
+#[test]
+fn what_exceeds_the_chains_gas_limit_is_not_kept() {
+    let mut log = Log::default();
+    log.add(&stuck(0)[1], keeping_nonce);
+    log.pass(1, state(0, 99));
+    assert!(!log.has(0, 7));
+}
+
+#[test]
+fn the_next_nonce_counts_nothing_that_expires_before_the_open_block_is_final() {
+    let mut log = Log::of([0]);
+    log.pass(RESEND_BLOCKS - 2, state(0, 99));
+    let unused = |number| log.backlog.unused(FROM, &state(0, 99), &Block { number, ..head(FEE_CAP) });
+    assert_eq!([RESEND_BLOCKS - 1, RESEND_BLOCKS].map(unused), [1, 0]);
 }
