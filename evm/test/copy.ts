@@ -23,6 +23,8 @@ export class Copy {
   forgetsDeposits = false;
   /** Changes each request on its way to the engine. */
   rewrite = (body: string) => body;
+  /** The engine gets a request that names one of these methods only once its promise is fulfilled. */
+  readonly held = new Map<string, Promise<unknown>>();
   private readonly proxy: Server;
 
   private constructor(
@@ -32,8 +34,11 @@ export class Copy {
   ) {
     this.proxy = createServer((incoming, outgoing) => {
       const fail = () => outgoing.destroy();
-      text(incoming).then((body) => {
-        for (const [, method = ""] of body.matchAll(/"method":"(.*?)"/g)) this.passed.add(method);
+      text(incoming).then(async (body) => {
+        for (const [, method = ""] of body.matchAll(/"method":"(.*?)"/g)) {
+          this.passed.add(method);
+          await this.held.get(method);
+        }
         const sent = this.forgetsDeposits ? body.replace("tw_keepDeposits", "tw_keptDeposits") : this.rewrite(body);
         const headers = { ...incoming.headers, "content-length": String(Buffer.byteLength(sent)) };
         request(this.engine.url, { method: "POST", headers }, (answer) => {

@@ -21,7 +21,7 @@ const FILLER = { to: null, data: "0xfe", gas: GAS, maxFeePerGas: parseGwei("1000
 const [WAITS, IS_KEPT] = [0xea71n << 48n, 0xea72n << 48n];
 
 test("blocks that others fill", async (t) => {
-  const devnet = await Devnet.start(7);
+  const devnet = await Devnet.start(9);
   const running: { stop(): Promise<void> }[] = [];
   t.after(async () => {
     for (const each of [...running, devnet]) await each.stop();

@@ -18,10 +18,16 @@ pub struct RpcError {
 impl RpcError {
     pub const REFUSED: i64 = -32000;
     pub const UNAVAILABLE: i64 = -32002;
+    const OVERLOADED: i64 = -32005;
     pub const NONCE_GAP: i64 = 6;
 
     fn new(code: i64, message: impl Display) -> RpcError {
         RpcError { code, message: message.to_string(), data: Value::Null }
+    }
+
+    /// Whether it tells of the adapter's state, and nothing of the call.
+    pub fn is_passing(&self) -> bool {
+        [RpcError::UNAVAILABLE, RpcError::OVERLOADED].contains(&self.code)
     }
 
     pub fn not_json(why: impl Display) -> RpcError {
@@ -73,7 +79,7 @@ impl RpcError {
     }
 
     pub fn overloaded(why: impl Display) -> RpcError {
-        RpcError::new(-32005, why)
+        RpcError::new(RpcError::OVERLOADED, why)
     }
 
     /// From EIP-7966.

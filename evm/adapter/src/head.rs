@@ -3,6 +3,7 @@
 use std::{
     convert::Infallible,
     future::pending,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -10,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_rules::Position;
 use tokio::{
@@ -24,7 +26,7 @@ use crate::{block::Block, engine::Progress};
 /// full block takes the engine up to 4 s.
 const MAX_LAG: Duration = Duration::from_secs(10);
 /// Between two questions to all gateways, while all is well.
-const CHECK_PAUSE: Duration = Duration::from_secs(4);
+const CHECK_PAUSE: Duration = Duration::from_secs(1);
 
 /// What the driver has had the engine do. An engine that has done less has crashed, and the driver has yet to notice.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -48,9 +50,15 @@ pub struct Heads {
     batches_read: Arc<AtomicU64>,
     batches_done: watch::Receiver<u64>,
     moved: Arc<Mutex<Option<Instant>>>,
+    shown_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Heads {
+    /// For how long there has been a head, with no break.
+    pub fn shown_for(&self) -> Duration {
+        self.shown_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
     /// The engine's head, or `None` while its answers could be stale.
     pub fn current(&mut self) -> Option<Block> {
         // After a pause of this process, a call can wake before the task that withdraws the head.
@@ -114,6 +122,7 @@ pub struct Head {
     position: watch::Sender<Position>,
     /// When the driver was last seen to move. Once that is too long ago, it stays so until the head is withdrawn.
     moved: Arc<Mutex<Option<Instant>>>,
+    shown_since: Arc<Mutex<Option<Instant>>>,
 }
 
 #[derive(Default)]
@@ -130,6 +139,7 @@ impl Head {
             batches_read: self.batches_read.clone(),
             batches_done: self.batches_done.subscribe(),
             moved: self.moved.clone(),
+            shown_since: self.shown_since.clone(),
         }
     }
 
@@ -159,6 +169,8 @@ impl Head {
         change(&mut state);
         let head = state.executed.as_ref().filter(|_| state.keeps_up);
         if self.shown.borrow().as_ref() != head {
+            let mut since = self.shown_since.lock();
+            *since = head.map(|_| since.unwrap_or_else(Instant::now));
             self.shown.send_replace(head.cloned());
         }
     }
@@ -177,7 +189,7 @@ impl Head {
     }
 
     async fn until_still(&self) {
-        while self.gets_beyond(Position::default()).await {
+        while self.gets_beyond(Position::default(), MAX_LAG).await {
             let (mut moved, now) = (self.moved.lock(), Instant::now());
             if !is_recent(*moved, now) {
                 return;
@@ -188,22 +200,33 @@ impl Head {
 
     async fn until_behind<F: Future<Output = Position>>(&self, end: impl Fn() -> F) {
         // By the time that a driver which was behind reaches the first end, that may be almost `MAX_LAG` old.
-        if self.gets_beyond(end().await).await {
-            while self.gets_beyond(end().await).await {
-                self.change(|state| state.keeps_up = true);
-                sleep(CHECK_PAUSE).await;
-            }
+        if !self.gets_beyond(end().await, MAX_LAG).await {
+            return;
+        }
+        // The questions keep their pace, though the driver trails or a node is silent.
+        let asked = stream::unfold(Duration::ZERO, async |pause| {
+            sleep(pause).await;
+            Some((Instant::now(), CHECK_PAUSE))
+        });
+        let check = async |asked: Instant| {
+            // What this end is the first to show can be a pause old already.
+            let (due, end) = (asked + MAX_LAG - CHECK_PAUSE, end().await);
+            self.gets_beyond(end, due.duration_since(Instant::now())).await || *self.position.borrow() >= end
+        };
+        let mut checks = pin!(asked.map(check).buffered(MAX_LAG.div_duration_f32(CHECK_PAUSE) as usize));
+        while checks.next().await == Some(true) {
+            self.change(|state| state.keeps_up = true);
         }
     }
 
-    /// Whether the driver moves on, and passes `end`, within [`MAX_LAG`].
-    async fn gets_beyond(&self, end: Position) -> bool {
+    /// Whether the driver moves on, and passes `end`, in time.
+    async fn gets_beyond(&self, end: Position, time: Duration) -> bool {
         let mut positions = self.position.subscribe();
         let end = end.max(*positions.borrow());
         tokio::select! {
             // After a pause of this process both are ready, and the position is an old one.
             biased;
-            () = sleep(MAX_LAG) => false,
+            () = sleep(time) => false,
             _ = positions.wait_for(|position| *position > end) => true,
         }
     }
@@ -252,6 +275,15 @@ mod tests {
         assert!(heads.current().is_none());
         _ = futures_util::poll!(&mut watching);
         assert!(heads.current().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_driver_that_falls_behind_steadily_loses_its_head_within_the_lag() {
+        for (start, slowness) in (10..20).flat_map(|start| [2, 3, 5].map(|slowness| (start, slowness))) {
+            let driver = |second: u64| second.min(start + second.saturating_sub(start) / slowness);
+            let lost = changes(driver).await[1];
+            assert!(lost - driver(lost) <= MAX_LAG.as_secs(), "from {start}, {slowness} times as slow: {lost}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -17,6 +17,7 @@ pub mod genesis;
 mod head;
 pub mod metrics;
 mod pool;
+pub mod query;
 mod reader;
 mod room;
 mod rpc;

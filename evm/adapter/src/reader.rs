@@ -9,9 +9,10 @@ use std::{sync::Arc, time::Duration};
 use alloy_primitives::{B256, U64};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, value::RawValue};
+use tidewater_rules::SLOT_MS;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep_until, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use self::polls::LeftPolls;
@@ -25,6 +26,9 @@ use crate::{
 
 /// How long a call waits for the engine, for earlier nonces and for room. Viem gives up after 10 s.
 pub const PATIENCE: Duration = Duration::from_secs(8);
+const SLOT_TIME: Duration = Duration::from_millis(SLOT_MS);
+/// How long a read waits for a block's close. A block stays open for one more slot for each dead leader before it.
+const CLOSE_TIME: Duration = Duration::from_secs(30);
 /// How many reads the engine works on at once.
 const MAX_READS: usize = 16;
 
@@ -45,6 +49,11 @@ struct Executed {
     block_number: U64,
 }
 
+/// Takes an error of [`STILL_OPEN`]. Gives the block's number, and the parameters to ask with once it has closed.
+fn after_close(open: &RpcError) -> Result<(u64, Value), RpcError> {
+    serde_json::from_str(open.data.as_str().unwrap_or_default()).map_err(RpcError::unavailable)
+}
+
 impl Reader {
     pub fn new(engine: Engine, heads: Heads) -> Reader {
         let (turns, left_polls) = (Arc::new(Semaphore::new(MAX_READS)), LeftPolls::default());
@@ -59,14 +68,46 @@ impl Reader {
 
     /// A read that needs the open block's hash waits for it here, where it holds up no other.
     pub async fn read<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
-        let deadline = Instant::now() + PATIENCE;
-        let open = match self.ask(0, deadline, || self.in_turn(method, &params)).await {
-            Err(open) if open.code == i64::from(STILL_OPEN) => open.data,
+        match self.read_at(0, method, params).await {
+            Err(open) if open.code == i64::from(STILL_OPEN) => {
+                let (number, params) = after_close(&open)?;
+                self.await_close(number).await?;
+                self.read_at(number, method, params).await
+            }
+            answer => answer,
+        }
+    }
+
+    /// The same for state, whose last parameter is `latest`. It needs no hash, so a block that stays open gives what it has so far.
+    pub async fn read_latest_state<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        mut params: Vec<Value>,
+    ) -> Result<T, RpcError> {
+        let (number, closed) = match self.read_at(0, method, &params).await {
+            Err(open) if open.code == i64::from(STILL_OPEN) => after_close(&open)?,
             answer => return answer,
         };
-        let (number, params): (u64, Value) =
-            serde_json::from_str(open.as_str().unwrap_or_default()).map_err(RpcError::unavailable)?;
-        self.ask(number, deadline, || self.in_turn(method, &params)).await
+        if timeout(SLOT_TIME, self.heads.clone().reach(number)).await.is_ok() {
+            return self.read_at(number, method, closed).await;
+        }
+        params.last_mut().into_iter().for_each(|name| *name = "pending".into());
+        self.read_at(0, method, params).await
+    }
+
+    pub async fn await_close(&self, number: u64) -> Result<(), RpcError> {
+        let closed = self.unless_hung(Instant::now() + PATIENCE, async { Ok(self.heads.clone().reach(number).await) });
+        let still_open = |_| RpcError::unavailable(format_args!("block {number} is still open"));
+        timeout(CLOSE_TIME, closed).await.map_err(still_open)?.map(drop)
+    }
+
+    async fn read_at<T: DeserializeOwned>(
+        &self,
+        least: u64,
+        method: &str,
+        params: impl Serialize,
+    ) -> Result<T, RpcError> {
+        self.ask(least, Instant::now() + PATIENCE, || self.in_turn(method, &params)).await
     }
 
     /// For a transaction that has just been sent. One in an old block takes the engine long, and would hold up the others.

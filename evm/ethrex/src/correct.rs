@@ -41,6 +41,10 @@ pub fn in_block(mut answer: Value, block: &BlockHeader) -> Result<Value, RpcErr>
 pub async fn fee_history(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
     let mut history = map_http_requests(&call, context.clone()).await?;
     let percentiles: Vec<f64> = serde_json::from_value(param(&mut call, 2)?.take())?;
+    // For a count of zero.
+    if history["oldestBlock"] == "" {
+        history["oldestBlock"] = quantity(0);
+    }
     let oldest = history["oldestBlock"].clone();
     for (later, reward) in (0..).zip(history["reward"].as_array_mut().into_iter().flatten()) {
         *reward = rewards(number(&oldest)? + later, &percentiles, &context.storage).await?;

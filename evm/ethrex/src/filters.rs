@@ -5,14 +5,7 @@
 
 mod folder;
 
-use std::{
-    collections::HashMap,
-    io,
-    ops::RangeInclusive,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, io, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration};
 
 use ethrex_common::{H256, U256};
 use ethrex_rpc::{
@@ -23,7 +16,7 @@ use ethrex_rpc::{
 use ethrex_storage::Store;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 
 use self::folder::Folder;
 use crate::{
@@ -71,6 +64,10 @@ impl Installed {
         let bytes = json!(filter.criteria).to_string().len() + FILTER_BYTES;
         Installed { filter: Arc::new(Mutex::new(filter)), bytes, polled: Instant::now() }
     }
+
+    fn is_idle(&self, served: Duration) -> bool {
+        self.polled.elapsed().min(served) >= IDLE_TIME
+    }
 }
 
 impl Filters {
@@ -80,13 +77,14 @@ impl Filters {
         Ok(Filters { all: Mutex::new(all.collect()), folder })
     }
 
+    /// Takes the criteria, and for how many seconds polls have been able to come.
     pub async fn install(&self, call: &RpcRequest, view: &View, context: &RpcApiContext) -> Result<Value, RpcErr> {
-        let given =
-            (call.method == "eth_newFilter").then(|| serde_json::from_value::<[Criteria; 1]>(json!(call.params)));
-        let criteria = given.transpose()?.map(|[criteria]| criteria);
+        let params = json!(call.params);
+        let criteria = (call.method == "eth_newFilter").then(|| Criteria::deserialize(&params[0])).transpose()?;
+        let served = params[1].as_u64().map_or(Duration::MAX, Duration::from_secs);
         let filter = view.read(|| Filter::new(criteria.clone(), context)).await?;
         let (installed, mut all) = (Installed::new(filter.clone()), self.all.lock().await);
-        all.extract_if(|_, each| each.polled.elapsed() >= IDLE_TIME).for_each(|(id, _)| self.folder.remove(id));
+        all.extract_if(|_, each| each.is_idle(served)).for_each(|(id, _)| self.folder.remove(id));
         if all.values().map(|each| each.bytes).sum::<usize>() + installed.bytes > ROOM_BYTES {
             return Err(RpcErr::Internal("too many filters are installed".into()));
         }
@@ -194,4 +192,18 @@ fn hashes(blocks: RangeInclusive<u64>, store: &Store) -> Result<(Vec<Value>, u64
 async fn reached(block: &Value, store: &Store) -> Result<u64, RpcErr> {
     let block = BlockIdentifier::parse(block.clone(), 0)?;
     Ok(block.resolve_block_number(store).await?.unwrap_or(0).min(store.get_latest_block_number().await?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_filter_is_idle_only_while_its_polls_could_come() {
+        let seen = Default::default();
+        let filter = Installed::new(Filter { criteria: None, first: 0, last: Value::Null, seen, is_restored: false });
+        assert!(!filter.is_idle(IDLE_TIME));
+        tokio::time::advance(2 * IDLE_TIME).await;
+        assert_eq!([IDLE_TIME / 2, IDLE_TIME].map(|served| filter.is_idle(served)), [false, true]);
+    }
 }

@@ -6,6 +6,7 @@ mod context;
 mod correct;
 mod fees;
 mod filters;
+mod genesis;
 mod logs;
 mod metrics;
 mod notes;
@@ -26,6 +27,7 @@ use std::{fs, io::IsTerminal, net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Parser;
+use ethrex_storage::STORE_METADATA_FILENAME;
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -69,7 +71,7 @@ async fn main() -> Result<()> {
         });
     }
 
-    let read_genesis = || anyhow::Ok(serde_json::from_slice(&fs::read(&genesis)?)?);
+    let read_genesis = || genesis::parse(&fs::read(&genesis)?, dir.join(STORE_METADATA_FILENAME).exists());
     let genesis = read_genesis().with_context(|| format!("{} is no Ethereum genesis file", genesis.display()))?;
     let contract = chain::withdrawal_contract(&genesis);
     let (store, blockchain) =

@@ -15,14 +15,9 @@ use ethrex_rpc::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tidewater_evm::{criteria::Criteria, engine::STILL_OPEN};
+use tidewater_evm::{criteria::Criteria, engine::STILL_OPEN, query::block_place};
 
-use crate::{
-    correct,
-    reads::{block_place, quantity},
-    receipts::Ran,
-    shown::Shown,
-};
+use crate::{correct, reads::quantity, receipts::Ran, shown::Shown};
 
 const NO_HASH: H256 = H256::zero();
 

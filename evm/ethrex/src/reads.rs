@@ -14,6 +14,7 @@ use ethrex_storage::Store;
 use ethrex_vm::VmDatabase;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tidewater_evm::query::{block_place, is_for_gas};
 
 use crate::{
     correct, fees,
@@ -24,23 +25,6 @@ use crate::{
 
 /// Ethrex has the state of its head, and of so many blocks before it.
 const STATE_BLOCKS: u64 = 128;
-
-/// Which of a method's parameters names a block. In the first place it is the block that is asked for, and else a state.
-pub fn block_place(method: &str) -> Option<usize> {
-    match method {
-        "eth_getBlockByHash"
-        | "eth_getBlockByNumber"
-        | "eth_getBlockReceipts"
-        | "eth_getBlockTransactionCountByHash"
-        | "eth_getBlockTransactionCountByNumber"
-        | "eth_getTransactionByBlockHashAndIndex"
-        | "eth_getTransactionByBlockNumberAndIndex" => Some(0),
-        "eth_call" | "eth_createAccessList" | "eth_estimateGas" | "eth_feeHistory" => Some(1),
-        "eth_getAccount" | "eth_getBalance" | "eth_getCode" | "eth_getTransactionCount" => Some(1),
-        "eth_getProof" | "eth_getStorageAt" => Some(2),
-        _ => None,
-    }
-}
 
 /// `shown` is of the block after `head`.
 pub async fn read(
@@ -79,8 +63,7 @@ async fn of_state(
     if let Some(params) = call.params.as_mut().filter(|params| params.len() == place) {
         params.push(Value::Null);
     }
-    // Gas is asked for only to send a transaction, which runs after all that have. Wallets name the head in all three ways for that.
-    let is_for_gas = ["eth_createAccessList", "eth_estimateGas"].contains(&call.method.as_str());
+    let is_for_gas = is_for_gas(&call.method);
     let name = param(&mut call, place)?;
     let is_newest = is_latest(name) || name == "pending";
     let is_pending = name == "pending" || (is_for_gas && is_newest);
@@ -90,9 +73,10 @@ async fn of_state(
         let is_open = shown.is_some();
         in_state(&call, &State::new(store, &block, shown)?, seen.clone(), is_open)
     };
+    let next = shown.as_ref().map_or_else(|| next_block(&block), |shown| shown.header.clone());
     let answer = match shown.filter(|shown| is_newest && !shown.ran.is_empty()) {
         _ if call.method == "eth_getProof" => map_http_requests(&call, context.clone()).await,
-        None if is_pending => ask(None, &next_block(&block)),
+        None if is_pending => ask(None, &next),
         None => ask(None, &block),
         Some(shown) if is_pending => ask(Some(shown.clone()), &shown.header),
         Some(shown) => {
@@ -118,12 +102,11 @@ async fn check_kept(block: &BlockHeader, store: &Store) -> Result<(), RpcErr> {
     Ok(())
 }
 
-/// A call sees the number, the time and the fees of `block`.
+/// A call sees the number, the time and the fees of `block`. If that is open, gas must suit the next one too: it may close
+/// before a transaction reaches it, and a block's first call of a contract often costs more.
 fn in_state(call: &RpcRequest, state: &State, block: BlockHeader, is_open: bool) -> Result<Value, RpcErr> {
     let account = |address| Ok::<_, RpcErr>(state.account(Address::deserialize(address)?)?);
     let trial = |asked, block| Deserialize::deserialize(asked).map(|call| Trial { call, state, block });
-    // The open block may close before a transaction reaches it, and a block's first call of a contract often costs more.
-    let later = || if is_open { next_block(&block) } else { block.clone() };
     match (call.method.as_str(), call.params.as_deref().unwrap_or_default()) {
         ("eth_getAccount", [address, _]) => {
             account(address).map(|found| json!({ "nonce": quantity(found.nonce), "balance": found.balance }))
@@ -140,10 +123,13 @@ fn in_state(call: &RpcRequest, state: &State, block: BlockHeader, is_open: bool)
             )))
         }
         ("eth_call", [asked, _]) => trial(asked, block)?.output(),
-        ("eth_createAccessList", [asked, _]) => trial(asked, later())?.access_list(),
+        ("eth_createAccessList", [asked, _]) => match trial(asked, block.clone())?.access_list()? {
+            passed if is_open && passed.get("error").is_none() => trial(asked, next_block(&block))?.access_list(),
+            answer => Ok(answer),
+        },
         ("eth_estimateGas", [asked, _]) => {
-            let (gas, sooner) = (trial(asked, later())?.estimate()?, trial(asked, block)?);
-            Ok(quantity(if is_open { sooner.estimate().unwrap_or(0).max(gas) } else { gas }))
+            let gas = trial(asked, block.clone())?.estimate()?;
+            Ok(quantity(if is_open { trial(asked, next_block(&block))?.estimate()?.max(gas) } else { gas }))
         }
         _ => Err(RpcErr::BadParams("too many arguments; overrides are not supported".into())),
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use alloy_primitives::U256;
 use parking_lot::Mutex;
-use serde_json::value::RawValue;
+use serde_json::{Value, value::RawValue};
 use tokio::{task::JoinHandle, time::Instant};
 
 use super::{PATIENCE, Reader};
@@ -50,6 +50,15 @@ impl Drop for Waiter<'_> {
 }
 
 impl Reader {
+    /// A new filter makes the engine drop those that are idle. Their polls cannot reach it while the head is withdrawn, so only
+    /// the time since then counts.
+    pub async fn install(&self, method: &str, mut params: Vec<Value>) -> Answer {
+        self.head().await?;
+        params.resize(1, Value::Null);
+        params.push(self.heads.shown_for().as_secs().into());
+        self.read(method, params).await
+    }
+
     pub async fn poll(&self, filter: U256) -> Answer {
         self.reach(&mut self.heads.clone(), 0, Instant::now()).await?;
         let asking = async {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_consensus::Transaction;
-use alloy_eips::BlockId;
+use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, Bytes, U64, U128, keccak256};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{json, value::to_raw_value};
@@ -14,6 +14,7 @@ use crate::{
     engine::NO_PARAMS,
     error::RpcError,
     pool::{Pool, Ticket},
+    query::{Query, is_for_gas},
     reader::{PATIENCE, Reader},
 };
 
@@ -49,7 +50,7 @@ const OF_THE_CHAIN: [&str; 26] = [
     "eth_newFilter",
 ];
 const RECEIPT_WAIT_MS: u64 = 30_000;
-/// How long a read waits for the engine to run what has got its hash. Libraries that find no receipt ask again only after 4 s.
+/// How long a read waits for the engine before it says that it has found nothing. Libraries then ask again only after 4 s.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
 /// How long it waits for what another adapter may have saved.
 const CATCH_UP_TIME: Duration = Duration::from_millis(250);
@@ -67,12 +68,8 @@ impl Methods {
             "eth_sendRawTransactionSync" => {
                 self.send_for_receipt(param(params, 0)?, param(params, 1)?, holds_up_reads).await
             }
-            "eth_getTransactionCount" if param(params, 1) == Ok(BlockId::pending()) => {
-                reply(U64::from(self.pool.next_nonce(param(params, 0)?).await?))
-            }
             "eth_getTransactionByHash" => self.transaction(param(params, 0)?).await,
             "eth_getTransactionReceipt" => self.poll_receipt(param(params, 0)?).await,
-            "eth_createAccessList" | "eth_estimateGas" => self.estimate(method, params).await,
             "eth_getFilterChanges" => reply(self.reader.poll(param(params, 0)?).await?),
             "eth_accounts" => reply(NO_PARAMS),
             "eth_syncing" => self.syncing().await,
@@ -80,12 +77,57 @@ impl Methods {
                 let found = self.preconfirmations.find(param(params, 0)?, &self.pool).await;
                 reply(found.map_err(RpcError::unavailable)?)
             }
-            _ => {
-                if params.iter().any(|param| param.get() == r#""pending""#) {
-                    self.drain().await;
-                }
-                reply(self.pass(method, params).await?)
+            _ => self.query(method, params).await,
+        }
+    }
+
+    async fn query(&self, method: &str, given: &[Raw]) -> Result<Raw, RpcError> {
+        let params = (0..given.len()).map(|place| param(given, place)).collect::<Result<_, _>>()?;
+        let Query { params, blocks } = Query::parse(method, params)?;
+        let is_pending = blocks.contains(&BlockNumberOrTag::Pending);
+        if method == "eth_getTransactionCount" && is_pending {
+            return reply(U64::from(self.pool.next_nonce(param(given, 0)?).await?));
+        }
+        // A filter's blocks may lie ahead.
+        if method != "eth_newFilter" {
+            for block in &blocks {
+                self.await_block(*block).await?;
             }
+        }
+        let answer = match method {
+            "eth_call" | "eth_getBalance" | "eth_getCode" | "eth_getStorageAt" | "eth_getTransactionCount"
+                if blocks == [BlockNumberOrTag::Latest] =>
+            {
+                self.reader.read_latest_state(method, params).await
+            }
+            "eth_newBlockFilter" | "eth_newFilter" => self.reader.install(method, params).await,
+            _ => match self.pass(method, &params).await {
+                // The call may need one that another adapter has only just given a hash, as a swap needs its approval.
+                Err(error) if is_for_gas(method) && is_pending && !error.is_passing() => {
+                    self.drain_all().await;
+                    self.pass(method, &params).await
+                }
+                answer => answer,
+            },
+        };
+        reply(answer?)
+    }
+
+    /// Waits until the engine has what a block's name promises.
+    async fn await_block(&self, block: BlockNumberOrTag) -> Result<(), RpcError> {
+        match block {
+            BlockNumberOrTag::Pending => {
+                timeout(PATIENCE, self.reader.heads.drained()).await.map_err(|_| RpcError::behind())
+            }
+            BlockNumberOrTag::Number(number) => {
+                let open = async || self.reader.head().await.map(|head| head.number + 1);
+                if number > open().await? {
+                    // It may be from a receipt that another adapter has given.
+                    self.drain_all().await;
+                }
+                if number == open().await? { self.reader.await_close(number).await } else { Ok(()) }
+            }
+            _ => Ok(()),
         }
     }
 
@@ -112,17 +154,6 @@ impl Methods {
             found = self.pass("eth_getTransactionReceipt", [hash]).await?;
         }
         reply(found)
-    }
-
-    /// The call may need one that has only just got its hash, as a swap needs its approval.
-    async fn estimate(&self, method: &str, params: &[Raw]) -> Result<Raw, RpcError> {
-        self.drain().await;
-        let mut answer = self.pass(method, params).await;
-        if answer.as_ref().is_err_and(|error| error.code != RpcError::UNAVAILABLE) {
-            self.drain_all().await;
-            answer = self.pass(method, params).await;
-        }
-        reply(answer?)
     }
 
     async fn pass(&self, method: &str, params: impl Serialize) -> Result<Option<Raw>, RpcError> {
