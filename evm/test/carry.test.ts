@@ -102,6 +102,11 @@ test("what blocks hand on is the same after any restart", async (t) => {
     await until("its receipt", () => call(calm.url, "eth_getTransactionReceipt", hashes[0]), PATIENCE_MS);
   });
 
+  await t.test("a known issue: a filter is unknown to all adapters but the one that made it", async () => {
+    const filter = await call(copy.url, "eth_newBlockFilter");
+    await assert.rejects(call(calm.url, "eth_getFilterChanges", filter), /filter not found/);
+  });
+
   await t.test("of two early nonces that race, only the one that runs gets a hash", async () => {
     const [from, to] = [funded(3), unfunded().address];
     const rivals = await Promise.all([payment(from, to, 12), payment(from, to, 12, { value: 2n })]);

@@ -30,6 +30,11 @@ impl RpcError {
         [RpcError::UNAVAILABLE, RpcError::OVERLOADED].contains(&self.code)
     }
 
+    /// A revert's data can have megabytes.
+    pub fn bytes(&self) -> usize {
+        self.message.len() + self.data.as_str().map_or(0, str::len)
+    }
+
     pub fn not_json(why: impl Display) -> RpcError {
         RpcError::new(-32700, format_args!("the request is not JSON: {why}"))
     }

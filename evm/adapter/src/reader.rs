@@ -3,19 +3,21 @@
 //! One that is behind would call a balance zero and a transaction unknown, where it cannot tell.
 
 mod polls;
+mod turns;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use alloy_primitives::{B256, U64};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::{Value, value::RawValue};
+use serde_json::{Value, json, value::RawValue};
 use tidewater_rules::SLOT_MS;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep_until, timeout, timeout_at},
-};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use self::polls::LeftPolls;
+pub use self::turns::{Caller, Unwritten};
+use self::{
+    polls::LeftPolls,
+    turns::{Turn, Turns},
+};
 use crate::{
     batched::Batched,
     block::Block,
@@ -29,16 +31,17 @@ pub const PATIENCE: Duration = Duration::from_secs(8);
 const SLOT_TIME: Duration = Duration::from_millis(SLOT_MS);
 /// How long a read waits for a block's close. A block stays open for one more slot for each dead leader before it.
 const CLOSE_TIME: Duration = Duration::from_secs(30);
-/// How many reads the engine works on at once.
-const MAX_READS: usize = 16;
 
 /// How far the engine had come, and what it said.
 type Answer<T> = Result<(Progress, Result<T, RpcError>), RpcError>;
 
+pub trait Reply: DeserializeOwned + Send + 'static {}
+impl<T: DeserializeOwned + Send + 'static> Reply for T {}
+
 pub struct Reader {
     pub engine: Engine,
     pub heads: Heads,
-    turns: Arc<Semaphore>,
+    turns: Turns,
     left_polls: LeftPolls,
     new_receipts: Batched<[B256; 1], Option<Box<RawValue>>>,
 }
@@ -56,7 +59,7 @@ fn after_close(open: &RpcError) -> Result<(u64, Value), RpcError> {
 
 impl Reader {
     pub fn new(engine: Engine, heads: Heads) -> Reader {
-        let (turns, left_polls) = (Arc::new(Semaphore::new(MAX_READS)), LeftPolls::default());
+        let (turns, left_polls) = Default::default();
         Reader {
             new_receipts: Batched::new(engine.clone(), "eth_getTransactionReceipt"),
             engine,
@@ -67,7 +70,7 @@ impl Reader {
     }
 
     /// A read that needs the open block's hash waits for it here, where it holds up no other.
-    pub async fn read<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
+    pub async fn read<T: Reply>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
         match self.read_at(0, method, params).await {
             Err(open) if open.code == i64::from(STILL_OPEN) => {
                 let (number, params) = after_close(&open)?;
@@ -79,11 +82,7 @@ impl Reader {
     }
 
     /// The same for state, whose last parameter is `latest`. It needs no hash, so a block that stays open gives what it has so far.
-    pub async fn read_latest_state<T: DeserializeOwned>(
-        &self,
-        method: &str,
-        mut params: Vec<Value>,
-    ) -> Result<T, RpcError> {
+    pub async fn read_latest_state<T: Reply>(&self, method: &str, mut params: Vec<Value>) -> Result<T, RpcError> {
         let (number, closed) = match self.read_at(0, method, &params).await {
             Err(open) if open.code == i64::from(STILL_OPEN) => after_close(&open)?,
             answer => return answer,
@@ -101,12 +100,7 @@ impl Reader {
         timeout(CLOSE_TIME, closed).await.map_err(still_open)?.map(drop)
     }
 
-    async fn read_at<T: DeserializeOwned>(
-        &self,
-        least: u64,
-        method: &str,
-        params: impl Serialize,
-    ) -> Result<T, RpcError> {
+    async fn read_at<T: Reply>(&self, least: u64, method: &str, params: impl Serialize) -> Result<T, RpcError> {
         self.ask(least, Instant::now() + PATIENCE, || self.in_turn(method, &params)).await
     }
 
@@ -117,9 +111,21 @@ impl Reader {
         self.ask(0, Instant::now() + PATIENCE, asking).await
     }
 
-    async fn in_turn<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Answer<T> {
-        let _turn = self.turns.acquire().await;
-        let (progress, answers) = self.engine.with_progress(method, [params]).await?;
+    pub fn caller(&self) -> Caller {
+        self.turns.caller()
+    }
+
+    async fn turn(&self, method: &str, params: &Value) -> Result<Turn, RpcError> {
+        let is_hung = || self.heads.clone().current().is_none();
+        self.turns.take(method, params).await.map_err(|busy| if is_hung() { RpcError::behind() } else { busy })
+    }
+
+    /// The engine works on to the end of a call whose caller has gone, so that call keeps its turn.
+    async fn in_turn<T: Reply>(&self, method: &str, params: impl Serialize) -> Answer<T> {
+        let (engine, method, params) = (self.engine.clone(), method.to_owned(), json!(params));
+        let turn = self.turn(&method, &params).await?;
+        let asking = tokio::spawn(async move { (engine.with_progress(&method, [params]).await, turn) });
+        let (progress, answers) = asking.await.map_err(RpcError::unavailable)?.0?;
         Ok((progress, answers.map(|mut answers| answers.remove(0))))
     }
 
@@ -143,12 +149,8 @@ impl Reader {
     }
 
     /// For an answer that is right however far the engine is behind.
-    pub async fn at_any_head<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
-        let asking = async {
-            let _turn = self.turns.acquire().await;
-            self.engine.call(method, params).await
-        };
-        self.unless_hung(Instant::now() + PATIENCE, asking).await
+    pub async fn at_any_head<T: Reply>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
+        self.unless_hung(Instant::now() + PATIENCE, self.in_turn(method, params)).await?.1
     }
 
     /// A call may outlast its deadline only while the engine goes on making blocks.

@@ -12,7 +12,7 @@ use axum::{
     Json, Router,
     body::Bytes,
     extract::{DefaultBodyLimit, Path, State, WebSocketUpgrade},
-    http::StatusCode,
+    http::{StatusCode, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
     routing,
 };
@@ -21,6 +21,7 @@ use serde_json::{Value, json, value::RawValue};
 use tidewater_rules::WithdrawalProof;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
+    task::AbortHandle,
     time::{Instant, sleep},
 };
 use tower_http::cors::CorsLayer;
@@ -31,6 +32,7 @@ use crate::{
     error::RpcError,
     metrics::{CALLS, VERDICTS},
     pool::{Admitted, Candidate},
+    reader::{Caller, Unwritten},
     withdrawals::Prover,
 };
 
@@ -52,7 +54,8 @@ type Raw = Box<RawValue>;
 #[derive(Clone)]
 struct Server {
     methods: Arc<Methods>,
-    notices: Arc<Notices>,
+    /// Of heads alone, and of logs.
+    notices: [Arc<Notices>; 2],
     prover: Arc<Prover>,
     room: Arc<Semaphore>,
     socket_room: Arc<Semaphore>,
@@ -74,6 +77,8 @@ struct Answer {
     result: Option<Raw>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<RpcError>,
+    #[serde(skip)]
+    _room: Option<Unwritten>,
 }
 
 #[derive(Serialize)]
@@ -86,12 +91,29 @@ enum Answers {
 impl Answer {
     fn new(id: Raw, result: Result<Raw, RpcError>) -> Answer {
         let (result, error) = result.map_or_else(|error| (None, Some(error)), |result| (Some(result), None));
-        Answer { jsonrpc: "2.0", id, result, error }
+        Answer { jsonrpc: "2.0", id, result, error, _room: None }
+    }
+}
+
+/// An answer's text, which counts against its caller until it is written.
+struct Text(String, Unwritten);
+
+impl Text {
+    fn of(answers: Answers, caller: &Caller) -> Text {
+        let text = serde_json::to_string(&answers).expect("all keys are strings");
+        let room = caller.hold(text.len());
+        Text(text, room)
+    }
+}
+
+impl AsRef<[u8]> for Text {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_bytes()
     }
 }
 
 pub fn router(methods: Methods, prover: Prover) -> Router {
-    let notices = Arc::new(Notices::new(methods.reader.clone()));
+    let notices = [false, true].map(|has_logs| Arc::new(Notices::new(methods.reader.clone(), has_logs)));
     let [room, socket_room] = [ROOM_BYTES, SOCKET_ROOM_BYTES].map(|bytes| Arc::new(Semaphore::new(bytes)));
     Router::new()
         .route("/", routing::post(serve).get(upgrade))
@@ -137,8 +159,10 @@ async fn admit(State(server): State<Server>, body: Bytes) -> Result<Json<Value>,
     Ok(Json(json!({ "verdicts": Value::from_iter(verdicts) })))
 }
 
-async fn serve(State(server): State<Server>, body: Bytes) -> Json<Answers> {
-    Json(server.answer(body).await)
+async fn serve(State(server): State<Server>, body: Bytes) -> impl IntoResponse {
+    let caller = server.methods.reader.caller();
+    let text = Text::of(server.answer(body, caller.clone()).await, &caller);
+    ([(CONTENT_TYPE, "application/json")], Bytes::from_owner(text))
 }
 
 async fn upgrade(State(server): State<Server>, request: WebSocketUpgrade) -> Response {
@@ -161,20 +185,21 @@ fn pause_for(call: &str) -> Duration {
 }
 
 impl Server {
-    async fn answer(self, body: Bytes) -> Answers {
+    async fn answer(self, body: Bytes, caller: Caller) -> Answers {
         let refuse = |error| Answers::One(Answer::new(Raw::default(), Err(error)));
         let request: &RawValue = match serde_json::from_slice(&body) {
             Ok(request) => request,
             Err(why) => return refuse(RpcError::not_json(why)),
         };
         let Ok(calls) = serde_json::from_str::<Vec<&RawValue>>(request.get()) else {
-            return Answers::One(self.start(request, false).await);
+            return Answers::One(self.start(request, false, &caller).await);
         };
         if !(1..=MAX_BATCH).contains(&calls.len()) {
             return refuse(RpcError::invalid_request(format_args!("a batch has 1 to {MAX_BATCH} calls")));
         }
         let has_reads = calls.iter().any(|call| !call.get().contains("eth_sendRawTransaction"));
-        let (started, mut answers) = (Vec::from_iter(calls.iter().map(|call| self.start(call, has_reads))), Vec::new());
+        let (started, mut answers) =
+            (Vec::from_iter(calls.iter().map(|call| self.start(call, has_reads, &caller))), Vec::new());
         for answer in started {
             answers.push(answer.await);
         }
@@ -186,25 +211,44 @@ impl Server {
         room.map_err(|_| RpcError::overloaded("too many calls are under way"))
     }
 
-    /// Each call is a task, since one of a batch may wait for a later one's nonce, and so that signatures use all cores.
-    fn start(&self, raw: &RawValue, holds_up_reads: bool) -> impl Future<Output = Answer> + use<> {
+    /// Each call is a task, since one of a batch may wait for a later one's nonce, and so that signatures use all cores. A read
+    /// ends with its caller. A send goes on, since later nonces may need it.
+    fn start(&self, raw: &RawValue, holds_up_reads: bool, caller: &Caller) -> impl Future<Output = Answer> + use<> {
         let mut id = Raw::default();
         let task = serde_json::from_str(raw.get()).map_err(RpcError::invalid_request).and_then(|call: Call| {
             id = call.id;
             let room = self.take_room(raw.get().len() + CALL_BYTES)?;
-            let (methods, params) = (self.methods.clone(), call.params.unwrap_or_default());
-            let (began, pause) = (Instant::now(), pause_for(raw.get()));
-            Ok(tokio::spawn(async move {
-                let result = methods.call(&call.method, &params, holds_up_reads).await;
+            let (methods, params, caller) = (self.methods.clone(), call.params.unwrap_or_default(), caller.clone());
+            let (began, pause, is_send) = (Instant::now(), pause_for(raw.get()), call.method.starts_with("eth_send"));
+            let task = tokio::spawn(async move {
+                let result = caller.run(methods.call(&call.method, &params, holds_up_reads)).await;
+                let unwritten = caller.hold(result.as_ref().map_or_else(RpcError::bytes, |raw| raw.get().len()));
                 let labels = [methods::label(&call.method), if result.is_ok() { "result" } else { "error" }];
                 CALLS.with_label_values(&labels).observe(began.elapsed().as_secs_f64());
                 if let Some(left) = pause.checked_sub(began.elapsed()) {
                     sleep(left).await;
                 }
-                (result, room)
-            }))
+                (result, Some(unwritten), Some(room))
+            });
+            let ending = (!is_send).then(|| EndOnDrop(task.abort_handle()));
+            Ok((task, ending))
         });
-        async move { Answer::new(id, async { task?.await.map_err(RpcError::unavailable)?.0 }.await) }
+        async move {
+            let ended = async {
+                let (task, _ending) = task?;
+                task.await.map_err(RpcError::unavailable)
+            };
+            let (result, unwritten, _) = ended.await.unwrap_or_else(|error| (Err(error), None, None));
+            Answer { _room: unwritten, ..Answer::new(id, result) }
+        }
+    }
+}
+
+struct EndOnDrop(AbortHandle);
+
+impl Drop for EndOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
     }
 }
 

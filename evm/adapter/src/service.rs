@@ -1,6 +1,6 @@
 //! `tidewater-evm run`: puts the adapter's parts together.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use alloy_primitives::U64;
 use alloy_rpc_types_engine::JwtSecret;
@@ -8,9 +8,11 @@ use anyhow::{Context, Result};
 use axum::serve::ListenerExt;
 use futures_util::future::select_all;
 use reqwest::Url;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{SockRef, TcpKeepalive};
 use tidewater_client::{Client, keys, read_genesis};
 use tokio::{
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     signal::unix::{SignalKind, signal},
     time::sleep,
 };
@@ -25,6 +27,9 @@ use crate::{
     rpc::{self, Methods, Preconfirmations},
     withdrawals::{Prover, reports},
 };
+
+/// For how long a connection may acknowledge nothing.
+const SILENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -109,6 +114,8 @@ pub(crate) fn any_signal(kinds: impl IntoIterator<Item = SignalKind>) -> Result<
 
 /// Runs until it fails.
 pub(crate) async fn serve(sources: Sources, listener: TcpListener) -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise the limit on files")?;
     let (genesis, key) = (read_genesis(&sources.genesis)?, keys::load(&sources.key)?);
     let (client, gateways) = (Client::new(genesis.clone(), sources.nodes)?, Client::new(genesis, sources.gateways)?);
     let engine = sources.engine.connect()?;
@@ -126,8 +133,16 @@ pub(crate) async fn serve(sources: Sources, listener: TcpListener) -> Result<()>
     let driver = Driver { client, gateways, engine, chain_id, pool, head };
     tokio::select! {
         error = driver.run() => Err(error),
-        served = axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router) => Ok(served?),
+        served = axum::serve(listener.tap_io(|stream| _ = tune(stream)), router) => Ok(served?),
     }
+}
+
+/// Has the kernel close a connection whose wallet has vanished, or reads nothing.
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE / 2).with_interval(SILENCE / 8))?;
+    socket.set_tcp_user_timeout(Some(SILENCE))
 }
 
 async fn chain_id(engine: &Engine) -> u64 {
@@ -137,5 +152,19 @@ async fn chain_id(engine: &Engine) -> u64 {
             Err(error) => warn!("{error}"),
         }
         sleep(RETRY_PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_kernel_watches_for_wallets_that_vanish() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tune(&stream).unwrap();
+        let socket = SockRef::from(&stream);
+        assert_eq!((socket.keepalive().unwrap(), socket.tcp_user_timeout().unwrap()), (true, Some(SILENCE)));
     }
 }

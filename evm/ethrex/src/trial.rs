@@ -2,7 +2,13 @@
 //!
 //! Ethrex's own refuse a contract as the sender, show a false gas limit of the block, and try more gas than the sender can pay for.
 
-use std::{cell::RefCell, mem, rc::Rc, sync::Arc};
+use std::{
+    cell::RefCell,
+    mem,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use ethrex_common::{
     U256,
@@ -29,11 +35,13 @@ use serde_json::{Value, json};
 
 use crate::{fees::next_base_fee, reads::quantity, shown::State};
 
-/// The most that a call gets, unless a block has more. Geth's is the same.
+/// The most that a call gets, which bounds its time and its memory. Geth's is the same.
 const MAX_CALL_GAS: u64 = 50_000_000;
 const TRANSFER_GAS: u64 = 21_000;
 /// An estimate is too high by at most one part in so many.
 const ESTIMATE_PARTS: u64 = 64;
+/// After so long, it is given as far as it has been narrowed.
+const ESTIMATE_TIME: Duration = Duration::from_secs(2);
 /// A block is one of Tidewater's slots.
 const BLOCK_SECONDS: u64 = 2;
 
@@ -56,15 +64,15 @@ pub struct Trial<'a> {
 
 impl Trial<'_> {
     pub fn output(&self) -> Result<Value, RpcErr> {
-        let gas = self.call.gas.unwrap_or(POST_OSAKA_GAS_LIMIT_CAP).min(MAX_CALL_GAS.max(self.block.gas_limit));
+        let gas = self.call.gas.unwrap_or(POST_OSAKA_GAS_LIMIT_CAP).min(MAX_CALL_GAS);
         Ok(json!(format!("0x{:x}", self.succeed(gas)?.output())))
     }
 
     pub fn estimate(&self) -> Result<u64, RpcErr> {
-        let mut enough = self.most_gas()?;
+        let (began, mut enough) = (Instant::now(), self.most_gas()?);
         let mut too_little = self.succeed(enough)?.gas_used() - 1;
         let mut next = too_little + 1;
-        while enough - too_little > enough / ESTIMATE_PARTS {
+        while enough - too_little > enough / ESTIMATE_PARTS && began.elapsed() < ESTIMATE_TIME {
             match self.run(next) {
                 Ok((result, _)) if result.is_success() => enough = next,
                 Ok(_) | Err(EvmError::Transaction(_)) => too_little = next,

@@ -11,7 +11,7 @@ use super::{PATIENCE, Reader};
 use crate::error::RpcError;
 
 /// Beyond this the oldest is dropped. A hung engine holds up no more polls than it has turns.
-const MAX_LEFT: usize = 4 * super::MAX_READS;
+const MAX_LEFT: usize = 4 * super::turns::QUICK_TURNS;
 
 type Answer = Result<Option<Box<RawValue>>, RpcError>;
 
@@ -70,7 +70,7 @@ impl Reader {
                     return Ok(Some(logs));
                 }
             }
-            let (turn, engine) = (self.turns.clone().acquire_owned().await, self.engine.clone());
+            let (turn, engine) = (self.turn("eth_getFilterChanges", &Value::Null).await?, self.engine.clone());
             let task = tokio::spawn(async move {
                 let _turn = turn;
                 engine.call("eth_getFilterChanges", [filter]).await

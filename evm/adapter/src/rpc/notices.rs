@@ -1,13 +1,16 @@
 //! Follows the chain once for all subscribers, while there are any.
 
-use std::{mem, sync::Arc};
+use std::{fmt, mem, sync::Arc};
 
 use alloy_primitives::{Address, B256};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tokio::sync::{
-    Mutex,
-    broadcast::{self, Receiver, Sender},
+use tokio::{
+    sync::{
+        Mutex,
+        broadcast::{self, Receiver, Sender},
+    },
+    time::Instant,
 };
 use tracing::warn;
 
@@ -16,15 +19,43 @@ use crate::{error::RpcError, reader::Reader};
 /// How many notices a subscriber may fall behind. That is some seconds of a busy chain.
 const MAX_BEHIND: usize = 256;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
+/// It is shown as JSON.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(from = "LogFields")]
 pub struct Log {
     pub address: Address,
     pub topics: Vec<B256>,
     block_hash: B256,
     removed: bool,
+    /// An object with all fields but the last two. It is made once, for all subscribers.
+    text: Arc<str>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct LogFields {
+    address: Address,
+    topics: Vec<B256>,
+    #[serde(skip_serializing)]
+    block_hash: B256,
+    #[serde(skip_serializing)]
+    removed: bool,
     #[serde(flatten)]
     rest: Map<String, Value>,
+}
+
+impl From<LogFields> for Log {
+    fn from(fields: LogFields) -> Log {
+        let text = serde_json::to_string(&fields).expect("all keys are strings").into();
+        let LogFields { address, topics, block_hash, removed, .. } = fields;
+        Log { address, topics, block_hash, removed, text }
+    }
+}
+
+impl fmt::Display for Log {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, r#"{{"blockHash":"{}","removed":{},{}"#, self.block_hash, self.removed, &self.text[1..])
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -125,32 +156,38 @@ impl Told {
     }
 
     /// Also tells whether the engine has more.
-    async fn step(&mut self, reader: &Reader) -> Result<(Notice, bool), RpcError> {
+    async fn step(&mut self, reader: &Reader, has_logs: bool) -> Result<(Notice, bool), RpcError> {
         let rewinds = reader.heads.clone().executed().rewinds;
-        let step = reader.read("tw_nextStep", (self.head, self.open, self.pending_logs.len())).await?;
+        let known = has_logs.then_some(self.pending_logs.len());
+        let step = reader.read("tw_nextStep", (self.head, self.open, known)).await?;
         let has_more = !matches!(step, Step::Open { .. });
         Ok((self.take(step, rewinds), has_more))
     }
 }
 
+/// With the time at which it was made.
+pub type Dated = (Instant, Arc<Notice>);
+
 pub struct Notices {
     reader: Arc<Reader>,
+    /// A block's logs can be a million times the size of its head.
+    has_logs: bool,
     /// `None` while no task follows the chain.
-    sender: Mutex<Option<Sender<Arc<Notice>>>>,
+    sender: Mutex<Option<Sender<Dated>>>,
 }
 
 impl Notices {
-    pub fn new(reader: Arc<Reader>) -> Notices {
-        Notices { reader, sender: Mutex::default() }
+    pub fn new(reader: Arc<Reader>, has_logs: bool) -> Notices {
+        Notices { reader, has_logs, sender: Mutex::default() }
     }
 
     /// The receiver gets all that happens from now on, or fails.
-    pub async fn subscribe(self: &Arc<Self>) -> Result<Receiver<Arc<Notice>>, RpcError> {
+    pub async fn subscribe(self: &Arc<Self>) -> Result<Receiver<Dated>, RpcError> {
         if let Some(sender) = &*self.sender.lock().await {
             return Ok(sender.subscribe());
         }
         let mut told = Told::default();
-        while told.step(&self.reader).await?.1 {}
+        while told.step(&self.reader, self.has_logs).await?.1 {}
         let mut current = self.sender.lock().await;
         let sender = current.get_or_insert_with(|| {
             tokio::spawn(self.clone().follow(told));
@@ -163,7 +200,10 @@ impl Notices {
         let mut heads = self.reader.heads.clone();
         loop {
             _ = (heads.current(), heads.executed());
-            let step = told.step(&self.reader).await.inspect_err(|why| warn!("ending all subscriptions: {why}"));
+            let step = told
+                .step(&self.reader, self.has_logs)
+                .await
+                .inspect_err(|why| warn!("ending all subscriptions: {why}"));
             let mut current = self.sender.lock().await;
             let (Ok((notice, has_more)), Some(sender)) = (step, current.as_ref().filter(|it| it.receiver_count() > 0))
             else {
@@ -171,7 +211,7 @@ impl Notices {
                 return;
             };
             if notice != Notice::default() {
-                _ = sender.send(Arc::new(notice));
+                _ = sender.send((Instant::now(), Arc::new(notice)));
             }
             drop(current);
             if !has_more {
@@ -191,7 +231,7 @@ mod tests {
             topics: Vec::new(),
             block_hash: B256::with_last_byte(block),
             removed: false,
-            rest: Map::new(),
+            text: "{}".into(),
         };
         names.bytes().map(log).collect()
     }

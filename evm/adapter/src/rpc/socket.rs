@@ -1,25 +1,36 @@
 //! A wallet's WebSocket: all calls, and subscriptions. One that would miss a notice is closed, so that its wallet knows.
 
-use std::{collections::BTreeMap, future::pending, sync::Arc};
+use std::{collections::BTreeMap, fmt::Display, future::pending, time::Duration};
 
 use alloy_primitives::U64;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
-use futures_util::{SinkExt, StreamExt, stream::FuturesUnordered};
-use serde::{Deserialize, Serialize};
+use futures_util::{
+    SinkExt, StreamExt,
+    stream::{self, FuturesUnordered},
+};
+use serde::Deserialize;
 use serde_json::json;
 use tokio::{
-    sync::{OwnedSemaphorePermit, broadcast::Receiver},
+    sync::{
+        OwnedSemaphorePermit,
+        broadcast::{Receiver, error::RecvError},
+    },
     time::timeout,
 };
 
 use super::{
-    Answer, CALL_BYTES, Call, MAX_BATCH, Raw, Server,
+    Answer, Answers, CALL_BYTES, Call, MAX_BATCH, Raw, Server, Text,
     methods::{param, reply},
-    notices::{Log, Notice},
+    notices::{Dated, Notice},
 };
 use crate::{criteria::Criteria, error::RpcError, reader::PATIENCE};
 
-#[derive(Deserialize)]
+/// One socket's share of the room for subscriptions, which is about 500 of them.
+const SHARE_BYTES: usize = 2 << 20;
+/// All later notices are kept for a socket that is behind.
+const MAX_NOTICE_AGE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "camelCase")]
 enum Kind {
     NewHeads,
@@ -27,10 +38,17 @@ enum Kind {
     PendingLogs,
 }
 
+impl Kind {
+    /// Its place among the server's notices.
+    fn source(self) -> usize {
+        usize::from(self != Kind::NewHeads)
+    }
+}
+
 struct Subscription {
     kind: Kind,
     criteria: Criteria,
-    _room: OwnedSemaphorePermit,
+    room: OwnedSemaphorePermit,
 }
 
 struct Socket {
@@ -38,26 +56,39 @@ struct Socket {
     socket: WebSocket,
     subscriptions: BTreeMap<U64, Subscription>,
     last_id: U64,
-    /// While there is a subscription.
-    notices: Option<Receiver<Arc<Notice>>>,
+    /// Each is there while a subscription needs it.
+    notices: [Option<Receiver<Dated>>; 2],
 }
 
 pub(super) async fn serve(server: Server, socket: WebSocket) {
-    let mut socket = Socket { server, socket, subscriptions: BTreeMap::new(), last_id: U64::ZERO, notices: None };
-    socket.run().await;
+    let (subscriptions, last_id, notices) = Default::default();
+    Socket { server, socket, subscriptions, last_id, notices }.run().await;
+}
+
+async fn next_notice(notices: &mut Option<Receiver<Dated>>) -> Result<Dated, RecvError> {
+    match notices {
+        Some(notices) => notices.recv().await,
+        None => pending().await,
+    }
+}
+
+/// Makes each message only once the socket has room for it.
+async fn send(socket: &mut WebSocket, messages: impl IntoIterator<Item = Message>) -> Option<()> {
+    timeout(PATIENCE, socket.send_all(&mut stream::iter(messages).map(Ok))).await.ok()?.ok()
 }
 
 impl Socket {
     async fn run(&mut self) -> Option<()> {
-        let mut calls = FuturesUnordered::new();
+        let (mut calls, caller) = (FuturesUnordered::new(), self.server.methods.reader.caller());
         loop {
+            let [heads, logs] = &mut self.notices;
             let notice = async {
-                match &mut self.notices {
-                    Some(notices) => notices.recv().await,
-                    None => pending().await,
+                tokio::select! {
+                    notice = next_notice(heads) => (0, notice),
+                    notice = next_notice(logs) => (1, notice),
                 }
             };
-            let messages = tokio::select! {
+            let answers = tokio::select! {
                 message = self.socket.recv(), if calls.len() < MAX_BATCH => {
                     let body = match message?.ok()? {
                         message @ (Message::Text(_) | Message::Binary(_)) => message.into_data(),
@@ -66,70 +97,73 @@ impl Socket {
                     match serde_json::from_slice::<Call>(&body) {
                         Ok(call) if ["eth_subscribe", "eth_unsubscribe"].contains(&&*call.method) => {
                             let result = self.change(&call, body.len()).await;
-                            vec![text(Answer::new(call.id, result))]
+                            Answers::One(Answer::new(call.id, result))
                         }
                         _ => {
-                            calls.push(self.server.clone().answer(body));
+                            calls.push(self.server.clone().answer(body, caller.clone()));
                             continue;
                         }
                     }
                 }
-                Some(answer) = calls.next() => vec![text(answer)],
-                notice = notice => {
-                    let Ok(notice) = notice else { break };
-                    for id in Vec::from_iter(self.subscriptions.keys().copied()) {
-                        self.send(self.subscriptions[&id].messages(id, &notice)).await?;
+                Some(answers) = calls.next() => answers,
+                (source, notice) = notice => {
+                    let Some((_, notice)) = notice.ok().filter(|(made, _)| made.elapsed() < MAX_NOTICE_AGE) else { break };
+                    for (id, subscription) in &self.subscriptions {
+                        if subscription.kind.source() == source {
+                            send(&mut self.socket, subscription.messages(*id, &notice)).await?;
+                        }
                     }
                     continue;
                 }
             };
-            self.send(messages).await?;
+            let Text(text, _unwritten) = Text::of(answers, &caller);
+            send(&mut self.socket, [Message::text(text)]).await?;
         }
         let reason = "notices would be lost; subscribe again".into();
-        self.send(vec![Message::Close(Some(CloseFrame { code: close_code::AGAIN, reason }))]).await
-    }
-
-    async fn send(&mut self, messages: Vec<Message>) -> Option<()> {
-        let mut messages = futures_util::stream::iter(messages).map(Ok);
-        timeout(PATIENCE, self.socket.send_all(&mut messages)).await.ok()?.ok()
+        self.notices = Default::default();
+        send(&mut self.socket, [Message::Close(Some(CloseFrame { code: close_code::AGAIN, reason }))]).await
     }
 
     async fn change(&mut self, call: &Call, bytes: usize) -> Result<Raw, RpcError> {
         let params = call.params.as_deref().unwrap_or_default();
         if call.method == "eth_unsubscribe" {
             let was_there = self.subscriptions.remove(&param::<U64>(params, 0)?).is_some();
-            self.notices.take_if(|_| self.subscriptions.is_empty());
+            for (source, notices) in self.notices.iter_mut().enumerate() {
+                notices.take_if(|_| self.subscriptions.values().all(|each| each.kind.source() != source));
+            }
             return reply(was_there);
         }
-        let (kind, criteria) = (param(params, 0)?, param::<Option<Criteria>>(params, 1)?.unwrap_or_default());
+        let (kind, criteria): (Kind, Option<Criteria>) = (param(params, 0)?, param(params, 1)?);
+        let taken: usize = self.subscriptions.values().map(|each| each.room.num_permits()).sum();
+        if taken + bytes + CALL_BYTES > SHARE_BYTES {
+            return Err(RpcError::overloaded("this socket has too many subscriptions"));
+        }
         let room = self.server.socket_room.clone().try_acquire_many_owned((bytes + CALL_BYTES) as u32);
         let room = room.map_err(|_| RpcError::overloaded("there are too many subscriptions"))?;
-        if self.notices.is_none() {
-            self.notices = Some(self.server.notices.subscribe().await?);
+        if self.notices[kind.source()].is_none() {
+            self.notices[kind.source()] = Some(self.server.notices[kind.source()].subscribe().await?);
         }
         self.last_id += U64::ONE;
-        self.subscriptions.insert(self.last_id, Subscription { kind, criteria, _room: room });
+        self.subscriptions.insert(self.last_id, Subscription { kind, criteria: criteria.unwrap_or_default(), room });
         reply(self.last_id)
     }
 }
 
 impl Subscription {
-    fn messages(&self, id: U64, notice: &Notice) -> Vec<Message> {
-        let is_wanted = |log: &&Log| self.criteria.matches(log.address.as_slice(), &log.topics);
-        match self.kind {
-            Kind::NewHeads => notice.head.iter().map(|head| notification(id, head)).collect(),
-            Kind::Logs => notice.logs.iter().filter(is_wanted).map(|log| notification(id, log)).collect(),
-            Kind::PendingLogs => {
-                notice.pending_logs.iter().filter(is_wanted).map(|log| notification(id, log)).collect()
-            }
-        }
+    fn messages<'a>(&'a self, id: U64, notice: &'a Notice) -> Box<dyn Iterator<Item = Message> + Send + 'a> {
+        let logs = match self.kind {
+            Kind::NewHeads => return Box::new(notice.head.iter().map(move |head| notification(id, json!(head)))),
+            Kind::Logs => &notice.logs,
+            Kind::PendingLogs => &notice.pending_logs,
+        };
+        let wanted = logs.iter().filter(|log| self.criteria.matches(log.address.as_slice(), &log.topics));
+        Box::new(wanted.map(move |log| notification(id, log)))
     }
 }
 
-fn notification(id: U64, result: impl Serialize) -> Message {
-    text(json!({ "jsonrpc": "2.0", "method": "eth_subscription", "params": { "subscription": id, "result": result } }))
-}
-
-fn text(value: impl Serialize) -> Message {
-    Message::text(serde_json::to_string(&value).expect("all keys are strings"))
+/// `result` is shown as JSON.
+fn notification(id: U64, result: impl Display) -> Message {
+    Message::text(format!(
+        r#"{{"jsonrpc":"2.0","method":"eth_subscription","params":{{"subscription":"{id:#x}","result":{result}}}}}"#
+    ))
 }
