@@ -19,16 +19,8 @@ use crate::{
 impl Client {
     /// What the replica at this place in the genesis file says of itself. There is no retry.
     pub async fn status(&self, replica: usize) -> io::Result<Status> {
-        match self.ask_once(replica, self.link(replica).await?, &Request::Status).await? {
+        match self.ask_once(replica, self.link(replica).await?, &Request::Status).await?.0 {
             Response::Status(status) => Ok(status),
-            _ => Err(unexpected()),
-        }
-    }
-
-    /// Shows a block to the replica at this place, which may have forgotten it. There is no retry.
-    pub async fn show(&self, replica: usize, block: Arc<SignedBlock>) -> io::Result<()> {
-        match self.ask_once(replica, self.link(replica).await?, &Request::Seen(block)).await? {
-            Response::Ready => Ok(()),
             _ => Err(unexpected()),
         }
     }

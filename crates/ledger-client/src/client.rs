@@ -220,10 +220,10 @@ impl Client {
     }
 
     /// One exchange on a link from [`Client::link`].
-    pub(crate) async fn ask_once(&self, replica: usize, mut link: Link, request: &Request) -> io::Result<Response> {
-        let (response, _) = exchange(&mut link, request, &[]).await?;
+    pub(crate) async fn ask_once(&self, replica: usize, mut link: Link, request: &Request) -> io::Result<Reply> {
+        let reply = exchange(&mut link, request, &[]).await?;
         self.release(Path::direct(replica), link);
-        Ok(response)
+        Ok(reply)
     }
 
     async fn link_on(&self, path: Path, patience: Duration) -> io::Result<Link> {

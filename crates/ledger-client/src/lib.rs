@@ -6,6 +6,7 @@ mod cache;
 mod calls;
 mod client;
 mod held;
+mod last_block;
 pub mod link;
 mod orders;
 mod owners;
@@ -24,6 +25,7 @@ use std::{
 pub use board::SignedBoard;
 pub use cache::{PageCache, Pages};
 pub use client::{Client, Error, PATIENCE};
+pub use last_block::{LastBlock, Question};
 pub use link::{Direction, Gate};
 pub use page::Page;
 pub use search::Search;

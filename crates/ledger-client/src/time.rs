@@ -7,7 +7,7 @@ use tidewater_rules::{ChainId, Genesis, Hash, PublicKey, Purpose, SecretKey, Sig
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Client,
+    Client, Question,
     client::unexpected,
     wire::{Request, Response},
 };
@@ -101,10 +101,21 @@ impl ClockOffsets {
 impl Client {
     /// The time by the replica at this place in the genesis file, as of this call's return. There is no retry.
     pub async fn times(&self, replica: usize, report: impl FnOnce() -> Option<ClockReport>) -> io::Result<Times> {
+        Ok(self.times_and_question(replica, report).await?.0)
+    }
+
+    /// The same, with what the replica asks a gateway if it is starting.
+    pub async fn times_and_question(
+        &self,
+        replica: usize,
+        report: impl FnOnce() -> Option<ClockReport>,
+    ) -> io::Result<(Times, Option<Question>)> {
         let link = self.link(replica).await?;
         let sent = Instant::now();
         match timeout(MAX_ROUND_TRIP, self.ask_once(replica, link, &Request::Time(report()))).await?? {
-            Response::Time(times) => Ok(times.after(sent.elapsed() / 2)),
+            (Response::Time(times), body) => {
+                Ok((times.after(sent.elapsed() / 2), Question::try_from_slice(&body).ok()))
+            }
             _ => Err(unexpected()),
         }
     }

@@ -10,7 +10,7 @@ use tidewater_rules::{
     Slot,
 };
 
-use crate::{ClockReport, Offer, SignedBoard, Staged, Times};
+use crate::{ClockReport, LastBlock, Offer, SignedBoard, Staged, Times};
 
 pub const VERSION: u32 = 1;
 /// How long a replica waits for a block before it answers [`Request::BlockAbove`] with [`Response::Missing`].
@@ -105,6 +105,7 @@ pub enum Request {
     Ownership(GatewayId),
     /// The last block that the caller has seen. A replica that is starting goes on from no log that lacks it.
     Seen(Arc<SignedBlock>),
+    LastBlock(LastBlock),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -128,6 +129,7 @@ pub enum Response {
         leader: Option<u32>,
         why: String,
     },
+    /// The frame's body is a [`Question`](crate::Question), if the replica is starting and the request had a report.
     Time(Times),
     Staged(Staged),
     Board(Box<SignedBoard>),

@@ -9,6 +9,7 @@ use tidewater_ledger_client::{
     SignedBoard,
     wire::{LONG_POLL, Request, Response},
 };
+use tidewater_rules::encode;
 use tokio::time::timeout;
 
 use crate::{history::is_lost, replica::Shared, state::Command};
@@ -68,12 +69,13 @@ impl Shared {
     pub async fn answer(&self, request: &Request) -> Result<Reply, Failure> {
         let response = match *request {
             Request::Status => Some(Response::Status(self.report())),
-            Request::Time(report) => {
-                if let Some(report) = report {
-                    self.hear_clock(&report);
-                }
-                Some(Response::Time(self.times()))
+            Request::Time(None) => Some(Response::Time(self.times())),
+            Request::Time(Some(report)) => {
+                self.hear_clock(&report);
+                let question = self.seen.question().map(|question| encode(&question));
+                return Ok((Response::Time(self.times()), question.unwrap_or_default().into()));
             }
+            Request::LastBlock(ref answer) => self.note_last_block(answer).map(|()| Some(Response::Ready))?,
             Request::Seen(ref block) => self.note_seen(block).map(|()| Some(Response::Ready))?,
             Request::BlockAbove(height) => self.block_above(height).await?,
             Request::Proof(gateway) => {

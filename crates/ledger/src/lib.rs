@@ -29,7 +29,7 @@ mod unfinished;
 mod upload;
 
 pub use raft::{
-    rejoin::WAITS_FOR_SILENT,
+    rejoin::{NEEDS_NEWER_FOLDER, WAITS_FOR_SILENT},
     replay::Mismatch,
     waiver::{Wait, waive},
 };

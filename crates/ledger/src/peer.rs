@@ -72,6 +72,8 @@ pub enum Message {
         starter: usize,
         leader: usize,
     },
+    /// The [`Heights`](crate::raft::seen::Heights) of the blocks that it knows to exist elsewhere.
+    Seen,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,7 +84,7 @@ pub struct Pulse {
 
 /// The error that another replica has answered with, unlike a failure to reach it.
 #[derive(Debug)]
-pub struct Refusal(String);
+struct Refusal(String);
 
 impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -91,6 +93,10 @@ impl fmt::Display for Refusal {
 }
 
 impl std::error::Error for Refusal {}
+
+pub fn is_refusal(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<Refusal>())
+}
 
 pub struct Peers {
     /// A random number, by which the others notice a restart.
@@ -246,6 +252,7 @@ async fn answer(shared: &Shared, peer: PublicKey, message: Message, body: Bytes)
             reply(())
         }
         Message::Stand => Ok((reply(shared.standing())?.0, encode(&shared.peers.process).into())),
+        Message::Seen => reply(shared.seen.heights(shared.me)),
         Message::Waive(id) if peer == shared.key.public() => reply(shared.waivers.ask(id).await?),
         Message::Waive(_) => Err(invalid("only a replica's own key can end its wait")),
         Message::Fence => reply(shared.fence().await?),

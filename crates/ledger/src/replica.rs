@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -44,12 +44,14 @@ use crate::{
         self, Encoded, Raft,
         contact::Contacts,
         image::Image,
+        inquiry::START_PATIENCE,
         journal::{self, Journal},
         machine::{Alive, Machine, Views},
         making::Making,
         network::Network,
         quorum,
         replay::Mismatch,
+        seen::Seen,
         stall::StallWatch,
         waiver::Waivers,
     },
@@ -84,6 +86,9 @@ pub struct Settings {
     /// The speed of the machine's line, or 0 if it is not stated. A node takes it from `network.line_mbit_s`.
     #[serde(skip)]
     pub line_bytes_per_s: u64,
+    /// How long a start with no running leader waits for silent gateways and archives. Only tests change it.
+    #[serde(skip)]
+    pub start_patience: Duration,
     /// Each gets all history. With none, nothing leaves the disk.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<Location>,
@@ -119,6 +124,7 @@ impl Default for Settings {
             unposted_bytes: 512 << 20,
             keep_bytes: 16 << 30,
             line_bytes_per_s: 0,
+            start_patience: START_PATIENCE,
             archives: Vec::new(),
         }
     }
@@ -183,8 +189,7 @@ pub(crate) struct Shared {
     pub owner: Hash,
     /// The highest block that had a file at the start.
     pub found_height: u64,
-    /// The highest block that others have shown it while it was starting.
-    pub seen_height: AtomicU64,
+    pub seen: Seen,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -240,6 +245,7 @@ impl Replica {
         (0..shared.base.genesis().ledger.len()).for_each(|replica| shared.spawn(shared.clone().ping(replica)));
         shared.peers.others().for_each(|replica| shared.spawn(shared.clone().probe(replica)));
         shared.spawn(shared.clone().log_hangs(dir));
+        shared.spawn(shared.clone().store_seen());
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(quorum::run(shared.clone()));
         shared.spawn(restore_stage(shared.clone()));
@@ -342,6 +348,7 @@ impl Shared {
             limits: Limits::new(settings.max_clients),
             uploads: Uploads::new(replicas),
             trees: Trees::default(),
+            seen: Seen::open(&files, replicas),
             healing: Healing::new(history.floor().extent()),
             archives,
             history,
@@ -368,7 +375,6 @@ impl Shared {
             wall,
             owner,
             found_height,
-            seen_height: 0.into(),
         })
     }
 

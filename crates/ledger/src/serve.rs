@@ -135,7 +135,7 @@ impl Shared {
             };
             drop(head);
             // Any other request is a few bytes, once it is decoded.
-            let _seat = matches!(request, Request::Post(_) | Request::Seen(_)).then_some(seat);
+            let _seat = matches!(request, Request::Post(_) | Request::Seen(_) | Request::LastBlock(_)).then_some(seat);
             caller.occupant.touch();
             if let Request::Time(Some(report)) = &request {
                 self.meet_gateway(report, caller.address, link.connection());
@@ -219,6 +219,7 @@ impl Shared {
             | Request::Nonce(_)
             | Request::Ownership(_)
             | Request::Seen(_)
+            | Request::LastBlock(_)
             | Request::Board { .. }
             | Request::Block(_)
             | Request::BlockFor(_)

@@ -5,7 +5,6 @@ mod skip;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures_util::future::join_all;
 use tidewater_inbox::{Action, OrderId, Query, Request, Standing};
 use tidewater_ledger_client::{Cursor, Error, Head};
 use tidewater_rules::{Block, FragmentId, GatewayId, Position, SignedBlock, SignedEpoch, Slot};
@@ -18,8 +17,6 @@ use crate::{Tasks, Update, epochs::kept_slots, scatter};
 
 /// After this much more than a block's time without one, a node looks at what the ledger has instead.
 pub const OVERDUE: Duration = Duration::from_secs(5);
-/// How often a gateway shows the replicas its last block, once the next is that much overdue.
-const SHOW_EVERY: Duration = Duration::from_secs(1);
 /// Blocks that come faster are not all written to disk.
 const RECORD_EVERY: Duration = Duration::from_millis(900);
 /// The most blocks that are read back from the latest, towards one that the ledger has lost.
@@ -63,22 +60,6 @@ impl Tasks<'_> {
         }
     }
 
-    /// Replicas that make no blocks may be starting on snapshots, and must not sign this one's height again.
-    pub async fn show_last_block(&self) {
-        let client = &self.shared.client;
-        let overdue = Duration::from_millis(client.genesis().block_ms) + SHOW_EVERY;
-        let keep_showing = async |replica| {
-            loop {
-                sleep(SHOW_EVERY).await;
-                let last = self.shared.signed.lock().clone();
-                if let Some((_, block)) = last.filter(|(came_at, _)| came_at.elapsed() > overdue) {
-                    client.show(replica, block).await.ok();
-                }
-            }
-        };
-        join_all((0..client.genesis().ledger.len()).map(keep_showing)).await;
-    }
-
     fn refuse(&self, why: String) -> Error {
         if self.shared.status.lock().contradiction.replace(why.clone()).is_none() {
             tracing::error!(
@@ -99,12 +80,12 @@ impl Tasks<'_> {
         let block = head.block.value;
         let peers_are_heard = self.peers_were_faster(block.tip.position, progress);
         self.accept(block).await?;
+        self.shared.last.note(&head.block);
         if progress.recorded_at.is_none_or(|at| at.elapsed() >= RECORD_EVERY) {
             self.shared.record(block);
             progress.recorded_at = Some(Instant::now());
         }
         if self.shared.config.gateway {
-            *self.shared.signed.lock() = Some((Instant::now(), head.block.clone()));
             self.send(Update::Block(head.block.clone())).await;
         } else if bulletin.is_none() || self.doubts_time(&block) {
             self.read_time().await;

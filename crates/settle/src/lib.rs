@@ -9,6 +9,7 @@ mod catch_up;
 mod epochs;
 mod file;
 mod follow;
+mod last_block;
 mod listing;
 mod money;
 mod post;
@@ -44,6 +45,7 @@ pub use crate::bulletins::bulletin_patience;
 use crate::{
     epochs::{Epochs, Past},
     file::File,
+    last_block::Kept,
     money::Money,
     report::Reports,
     time::LedgerTimes,
@@ -73,7 +75,7 @@ impl Default for Settings {
 pub struct Config {
     pub key: SecretKey,
     pub gateway: bool,
-    /// An existing folder, for the files `epochs`, `ledger.state`, `notes`, `proofs` and `totals`.
+    /// An existing folder, for the files `epochs`, `ledger.block`, `ledger.state`, `notes`, `proofs` and `totals`.
     pub dir: PathBuf,
     pub disk: Arc<dyn Disk>,
     pub clock: Clock,
@@ -149,8 +151,8 @@ struct Shared {
     epochs_offered: Notify,
     /// The highest block that the node has accepted.
     block: Mutex<Option<Block>>,
-    /// For a gateway, the last block of this run with its signatures, and when it came.
-    signed: Mutex<Option<(Instant, Arc<SignedBlock>)>>,
+    /// The same with its signatures.
+    last: Kept,
     /// The highest block, and the slashed gateways.
     ledger_file: File,
     notes_file: File,
@@ -279,7 +281,7 @@ impl Settler {
             epochs: Mutex::new(epochs),
             epochs_file: file(epochs::path(&config.dir)),
             block: Mutex::new(block),
-            signed: Mutex::default(),
+            last: Kept::open(file(config.dir.join("ledger.block")), client.genesis().ledger.len()),
             heads: watch::Sender::new(block),
             bulletin: watch::Sender::new(None),
             reports: Reports::open(file(config.dir.join("proofs"))),
@@ -380,6 +382,7 @@ impl Settler {
             () = self.0.epochs_file.keep() => {}
             () = self.0.past.keep() => {}
             () = self.0.ledger_file.keep() => {}
+            () = self.0.last.file.keep() => {}
             () = self.0.notes_file.keep() => {}
             () = self.0.reports.file.keep() => {}
             () = self.0.money.totals_file.keep() => {}
@@ -387,7 +390,7 @@ impl Settler {
             () = self.0.money.store_totals() => {}
             () = tasks.deal_in_money(), if self.0.config.gateway => {}
             () = tasks.report_clock(), if self.0.config.gateway => {}
-            () = tasks.show_last_block(), if self.0.config.gateway => {}
+            () = tasks.show_last_block() => {}
             () = tasks.announce(), if self.0.config.gateway => {}
             () = tasks.repair(), if self.0.config.gateway => {}
             () = tasks.post(), if self.0.config.gateway => {}

@@ -46,8 +46,9 @@ impl Tasks<'_> {
             beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
             loop {
                 beats.tick().await;
-                if let Ok(times) = client.times(replica, report).await {
+                if let Ok((times, question)) = client.times_and_question(replica, report).await {
                     self.shared.times.note(times);
+                    self.shared.last.hear(replica, question);
                 }
             }
         };

@@ -92,6 +92,8 @@ pub enum Key {
     Pruned,
     /// How far the files need no counting at a start.
     Counted,
+    /// The height of the last block that others have [shown](crate::raft::seen) the replica.
+    Seen,
 }
 
 pub fn piece_folder(folder: u64) -> String {
@@ -114,6 +116,7 @@ impl Key {
             Key::Lacking => "lacking".into(),
             Key::Pruned => "pruned".into(),
             Key::Counted => "counted".into(),
+            Key::Seen => "seen".into(),
         }
     }
 
@@ -155,7 +158,7 @@ impl Extent {
             Key::Block(height) | Key::Leaves(height) => height <= self.height,
             Key::Epoch(number) => number <= self.epoch,
             Key::Piece(piece) => piece.first <= self.tip,
-            Key::Floor | Key::Mark(_) | Key::Lacking | Key::Pruned | Key::Counted => false,
+            Key::Floor | Key::Mark(_) | Key::Lacking | Key::Pruned | Key::Counted | Key::Seen => false,
         }
     }
 }

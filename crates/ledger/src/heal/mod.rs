@@ -29,7 +29,7 @@ use self::{census::Census, counted::Counted};
 use crate::{
     files::{Extent, Files, Key, Record, blocking},
     history::{Stores, archived, may_skip, skip_archived},
-    peer::{Message, Refusal},
+    peer::{Message, is_refusal},
     raft::replay::Mismatch,
     replica::Shared,
 };
@@ -83,7 +83,7 @@ impl Shared {
                     self.healing.source.store(replica, Relaxed);
                     return Ok(bytes);
                 }
-                Err(error) => refusals += usize::from(error.downcast::<Refusal>().is_ok()),
+                Err(error) => refusals += usize::from(is_refusal(&error)),
             }
         }
         let error = io::Error::other(format!("no replica in reach has {key:?}"));

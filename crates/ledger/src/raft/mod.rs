@@ -2,6 +2,7 @@
 
 pub mod contact;
 pub mod image;
+pub mod inquiry;
 pub mod journal;
 pub mod machine;
 pub mod making;
@@ -12,6 +13,7 @@ pub mod patience;
 pub mod quorum;
 pub mod rejoin;
 pub mod replay;
+pub mod seen;
 pub mod stall;
 mod touch;
 pub mod waiver;

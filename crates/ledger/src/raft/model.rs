@@ -3,17 +3,22 @@
 //! Replicas crash, and return on their own disks, on snapshots or on empty ones. Links hold messages for any time. The rules for
 //! who may go on, with which log and under which quorum are the product's. Raft itself is a sketch, which sends whole logs and has
 //! no timers. `MODEL_SEEDS` sets the number of runs.
+//!
+//! With [`gateways`], every replica may forget anything, and only the [inquiry](super::inquiry) guards the blocks.
+
+mod gateways;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::EntryPayload;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
+use self::gateways::Gateways;
 use super::{
     Entry, LogId, Vote, higher,
     image::{Change, Image},
     quorum::{Membership, Needed, stays_bound},
-    rejoin::{Round, Standing},
+    rejoin::{Round, Standing, is_vouched_for},
 };
 
 const STEPS: usize = 3_000;
@@ -30,6 +35,10 @@ enum Rule {
     AskOnce,
     /// Also on an operator's word that is false.
     TrustAnyWord,
+    /// Without waiting for the gateways' answers, as in release 0.6.0.
+    HearWhoCallsFirst,
+    /// On answers of gateways that are older than another replica's start.
+    AskGatewaysOnce,
 }
 
 #[derive(Clone, Default)]
@@ -37,6 +46,8 @@ struct Disk {
     image: Image,
     /// Only [`Rule::TrustDisks`] reads it.
     noted_commit: Option<LogId>,
+    /// The highest block that it was shown or told of.
+    seen: usize,
 }
 
 #[derive(Clone)]
@@ -137,6 +148,7 @@ struct World {
     peak: (Option<Vote>, Option<LogId>),
     committed: Vec<LogId>,
     has_forked: bool,
+    gateways: Option<Gateways>,
 }
 
 impl World {
@@ -149,7 +161,7 @@ impl World {
         let node = |_| Node { disk: disk.clone(), role: Role::Follower, ..Node::default() };
         let (messages, held_links, peak, committed, has_forked) = Default::default();
         let (rng, nodes) = (StdRng::seed_from_u64(seed), (0..replicas).map(node).collect());
-        World { rule, rng, nodes, messages, held_links, peak, committed, has_forked }
+        World { rule, rng, nodes, messages, held_links, peak, committed, has_forked, gateways: None }
     }
 
     fn majority(&self) -> usize {
@@ -172,6 +184,14 @@ impl World {
         }
     }
 
+    /// `None` if it forks.
+    fn run(&mut self) -> Option<()> {
+        (0..STEPS).try_for_each(|_| {
+            self.step();
+            (!self.has_forked).then_some(())
+        })
+    }
+
     fn step(&mut self) {
         let n = self.rng.random_range(0..self.nodes.len());
         match self.rng.random_range(0..200) {
@@ -182,6 +202,7 @@ impl World {
             9..13 => self.stand_for_election(n),
             13..15 => self.hear_operator(n),
             15..60 => self.act(n),
+            60..75 if self.gateways.is_some() => self.make_block_or_ask_gateways(n),
             _ => self.deliver(),
         }
         for Node { disk: Disk { image, .. }, .. } in &self.nodes {
@@ -217,7 +238,8 @@ impl World {
     /// No rule can help once the last copy is gone. So a majority forgets only while another replica has all that they had.
     fn may_forget(&self, n: usize) -> bool {
         let intact = || self.nodes.iter().enumerate().filter(move |(m, node)| *m != n && !node.has_forgotten);
-        intact().count() >= self.majority()
+        self.gateways.is_some()
+            || intact().count() >= self.majority()
             || intact().any(|(_, node)| (node.disk.image.vote, node.disk.image.reach()) == self.peak)
     }
 
@@ -225,6 +247,9 @@ impl World {
         let forgets = self.rng.random_bool(0.5) && self.may_forget(n);
         let disks = self.nodes[n].snapshots.iter().rev().take(4).cloned().chain([Disk::default()]);
         let older = disks.choose(&mut self.rng).filter(|_| forgets);
+        if self.gateways.is_some() {
+            self.begin_inquiry(n);
+        }
         self.start_on(n, older);
     }
 
@@ -309,6 +334,7 @@ impl World {
             (Body::Stands(round, answer), Role::Starting(survey)) if round == survey.round => {
                 survey.answers.insert(from, answer);
                 let so_far = survey.so_far();
+                self.note_round(n, &so_far);
                 if self.may_go_on(n) {
                     self.rejoin(n);
                 } else if so_far.is_full(self.nodes.len()) {
@@ -369,9 +395,11 @@ impl World {
 
     fn commit(&mut self, n: usize, last: LogId) {
         self.note_commit(n, Some(last));
+        self.serve_blocks(n, last);
         for (&index, entry) in self.nodes[n].disk.image.entries.range(..=last.index) {
             match self.committed.get(index as usize) {
-                Some(known) => self.has_forked |= *known != entry.log_id,
+                // What no block shows is lost with the last copy.
+                Some(known) => self.has_forked |= *known != entry.log_id && self.gateways.is_none(),
                 None => self.committed.push(entry.log_id),
             }
         }
@@ -391,20 +419,26 @@ impl World {
             Rule::TrustDisks => is_bound(*place, &disk.image, disk.noted_commit),
             rule => rule == Rule::TrustMajority && disk.image.reach().is_some(),
         });
-        round.is_enough(earlier, n, self.nodes.len()) || trusted.count() >= self.majority()
+        let has_heard = is_vouched_for(n, &round.standings) || self.has_listened(n);
+        round.is_enough(earlier, n, self.nodes.len()) && has_heard || trusted.count() >= self.majority()
     }
 
     fn hear_operator(&mut self, n: usize) {
         let node = &self.nodes[n];
         if matches!(&node.role, Role::Starting(survey) if survey.answers.len() + 1 >= self.majority())
             && node.disk.image.reach().is_some()
-            && (!node.has_forgotten || self.rule == Rule::TrustAnyWord)
+            && (!node.has_forgotten || self.rule == Rule::TrustAnyWord || self.gateways.is_some())
+            && self.has_listened(n)
         {
             self.rejoin(n);
         }
     }
 
     fn rejoin(&mut self, n: usize) {
+        if self.lacks_a_seen_block(n) {
+            self.nodes[n].role = Role::Down;
+            return;
+        }
         let node = &mut self.nodes[n];
         let Role::Starting(Survey { answers, .. }) = std::mem::replace(&mut node.role, Role::Follower) else { return };
         answers.into_values().for_each(|answer| node.disk.image.catch_up(answer.disk.image));
@@ -418,10 +452,7 @@ impl World {
 /// How many entries a run commits, or `None` if it forks.
 fn run(rule: Rule, seed: u64) -> Option<usize> {
     let mut world = World::new([3, 3, 4, 5][seed as usize % 4], rule, seed);
-    (0..STEPS).try_for_each(|_| {
-        world.step();
-        (!world.has_forked).then_some(())
-    })?;
+    world.run()?;
     Some(world.committed.len())
 }
 

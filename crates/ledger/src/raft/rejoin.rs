@@ -15,31 +15,39 @@
 //! - Its operator [gives the word](super::waiver).
 //!
 //! What a disk says never ends the wait, since all that answer may have been restored from snapshots together. And those that
-//! were not may be behind, so it also waits while a gateway has [shown](Shared::note_seen) it a block that no log has.
+//! were not may be behind. So it also waits while it [knows of a block](super::seen) that no log has. Unless a running replica
+//! speaks for the ledger, as in the second and third way, it first [asks for such blocks](super::inquiry).
 
-use std::{collections::BTreeMap, io, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    time::{Duration, Instant},
+};
 
 use borsh::BorshDeserialize;
 use futures_util::future::join_all;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Member, SignedBlock, Verify};
-use tokio::time::sleep;
+use tidewater_rules::Member;
+use tokio::{sync::mpsc::Receiver, time::sleep};
 
-use super::{Entry, LogId, Vote, higher, image::Image};
+use super::{Entry, LogId, Vote, higher, image::Image, inquiry::Inquiry, waiver::Request};
 use crate::{
     files::blocking,
-    peer::Message,
+    peer::{Message, is_refusal},
     replica::Shared,
     state::{Command, State},
 };
 
-const RETRY: Duration = Duration::from_millis(50);
+pub(super) const RETRY: Duration = Duration::from_millis(50);
 /// After a survey that has failed although all have answered.
 const RETRY_REFUSED: Duration = Duration::from_secs(1);
 /// How the status begins while a start waits for silent replicas. Their names follow.
 pub const WAITS_FOR_SILENT: &str =
     "a start needs every other replica, or else its operator's `tidewater rejoin`, and these have not answered";
+/// How the status ends while others know of a block that no log has.
+pub const NEEDS_NEWER_FOLDER: &str = "so going on would fork the ledger; start any replica on a newer folder";
+const LISTENS: &str = "no leader runs, so it asks the gateways and the archives whether they have later blocks";
 const UNFOUNDED: &str =
     "no replica has the ledger's log, and only `init` founds one; if the ledger has run before, check the data folders";
 
@@ -63,8 +71,13 @@ pub(super) struct Highest {
     pub image: Image,
     /// The last block whose signatures the highest log has.
     pub height: u64,
-    /// The newest set in that log's snapshot.
-    pub gateways: Option<Vec<Member>>,
+}
+
+/// Whether a replica that runs has shown that the ledger has gone on without a break.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ledger {
+    Running,
+    Stopped,
 }
 
 #[derive(Debug, PartialEq)]
@@ -93,7 +106,7 @@ fn leader_has_answered(of: &Standing, me: usize, standings: &[(usize, Standing)]
     of.vote.is_some_and(|vote| has_answered(vote.leader_id.node_id as usize))
 }
 
-fn is_vouched_for(me: usize, standings: &[(usize, Standing)]) -> bool {
+pub(super) fn is_vouched_for(me: usize, standings: &[(usize, Standing)]) -> bool {
     standings.iter().any(|(_, it)| it.is_in_every_quorum && leader_has_answered(it, me, standings))
 }
 
@@ -116,7 +129,7 @@ impl Round {
     }
 }
 
-/// See [`Highest`].
+/// The last block whose signatures a log has, and the newest set in its snapshot.
 fn height_and_gateways(image: &Image) -> (u64, Option<Vec<Member>>) {
     let published = |entry: &Entry| match &entry.payload {
         EntryPayload::Normal(command)
@@ -146,18 +159,24 @@ impl Shared {
         }
     }
 
-    /// A majority of the replicas has signed the block, so it does not matter who brings it.
-    pub fn note_seen(&self, block: &SignedBlock) -> io::Result<()> {
-        if self.raft().is_none() && block.value.height > self.seen_height.load(Relaxed) {
-            block.verify(&self.base)?;
-            self.seen_height.fetch_max(block.value.height, Relaxed);
-        }
-        Ok(())
-    }
-
     /// Gives the highest vote, with the highest log if that is not its own.
     pub async fn rejoin(&self) -> Image {
-        let mut requests = self.waivers.open();
+        let requests = self.waivers.open();
+        let (genesis, image) = (self.base.genesis(), self.journal.image().clone());
+        let (_, gateways) = blocking(move || height_and_gateways(&image)).await;
+        let gateways = gateways.unwrap_or_else(|| genesis.gateways.clone());
+        let age = Duration::from_millis(self.pulse().wall_ms.saturating_sub(genesis.time_ms));
+        let inquiry = Inquiry::new(gateways, self.archives.len(), self.settings.start_patience, age);
+        *self.seen.inquiry.lock() = Some(inquiry);
+        let image = tokio::select! {
+            image = self.find_highest(requests) => image,
+            () = self.ask_archives() => unreachable!("it never returns"),
+        };
+        *self.seen.inquiry.lock() = None;
+        image
+    }
+
+    async fn find_highest(&self, mut requests: Receiver<Request>) -> Image {
         loop {
             let standings = tokio::select! {
                 standings = self.ask_standings() => standings,
@@ -166,11 +185,11 @@ impl Shared {
                     None => continue,
                 },
             };
-            let Some(standings) = standings else {
+            let Some((standings, ledger)) = standings else {
                 sleep(RETRY).await;
                 continue;
             };
-            match self.take_highest(standings).await {
+            match self.take_highest(standings, ledger).await {
                 Ok(highest) => return highest.image,
                 Err(why) => self.wait_to_rejoin(why),
             }
@@ -184,9 +203,9 @@ impl Shared {
         }
     }
 
-    pub(super) async fn take_highest(&self, standings: Standings) -> Result<Highest, String> {
+    pub(super) async fn take_highest(&self, standings: Standings, ledger: Ledger) -> Result<Highest, String> {
         // Read before the log is copied, since a ledger that runs makes more blocks meanwhile.
-        let seen = self.seen_height.load(Relaxed);
+        let (shown, marked) = (self.seen.shown(), self.seen.marked());
         let (replicas, others): (Vec<usize>, Vec<Standing>) = standings.into_iter().unzip();
         let (journal, owner) = (self.journal.clone(), self.owner);
         blocking(move || journal.read_again(owner)).await;
@@ -199,27 +218,32 @@ impl Shared {
             image = copy.ok_or("the replica with the highest log has not handed it over")?;
         }
         let highest = if image.reach().is_some() { image.clone() } else { self.journal.image().clone() };
-        let (logged, gateways) = blocking(move || height_and_gateways(&highest)).await;
+        let (logged, _) = blocking(move || height_and_gateways(&highest)).await;
         let filed = others.iter().fold(own.height, |height, other| height.max(other.height));
         if logged < filed {
             return Err(format!(
                 "no Raft journal goes beyond block {logged}, and going on from there would fork the blocks up to {filed}"
             ));
         }
-        // Before the first block it is a founding, which `init` guards.
-        if (1..seen).contains(&logged) {
-            return Err(format!(
-                "gateways have seen block {seen} and no Raft journal in reach goes beyond block {logged}, so going on would fork \
-                 the ledger; start any replica on a newer folder"
-            ));
+        let fork = |holders, height| {
+            format!(
+                "{holders} block {height} and no Raft journal in reach goes beyond block {logged}, {NEEDS_NEWER_FOLDER}"
+            )
+        };
+        if logged < shown {
+            return Err(fork("gateways have seen", shown));
+        }
+        // A running ledger leaves an archive alone that is not its own.
+        if logged < marked && ledger == Ledger::Stopped {
+            return Err(fork("an archive has", marked));
         }
         image.vote = higher(image.vote, vote);
-        Ok(Highest { image, height: logged, gateways })
+        Ok(Highest { image, height: logged })
     }
 
     /// Gives standings that cover all that it may have forgotten.
-    async fn ask_standings(&self) -> Option<Standings> {
-        let some = match self.survey().await {
+    async fn ask_standings(&self) -> Option<(Standings, Ledger)> {
+        let some = match self.survey_and_listen().await {
             Ok(enough) => return Some(enough),
             Err(some) => some,
         };
@@ -227,14 +251,27 @@ impl Shared {
         let all_answer = async {
             loop {
                 sleep(RETRY).await;
-                if let Ok(all) = self.survey().await {
+                if let Ok(all) = self.survey_and_listen().await {
                     return all;
                 }
             }
         };
         tokio::select! {
-            fenced = self.have_fenced(some) => fenced,
+            fenced = self.have_fenced(some) => Some((fenced?, Ledger::Running)),
             all = all_answer => Some(all),
+        }
+    }
+
+    /// The same as [`Shared::survey`], but that the answers of a stopped ledger count only once the inquiry is over.
+    async fn survey_and_listen(&self) -> Result<(Standings, Ledger), Standings> {
+        let standings = self.survey().await?;
+        if is_vouched_for(self.me, &standings) {
+            Ok((standings, Ledger::Running))
+        } else if self.seen.has_listened() {
+            Ok((standings, Ledger::Stopped))
+        } else {
+            self.wait_to_rejoin(LISTENS.into());
+            Err(standings)
         }
     }
 
@@ -256,12 +293,27 @@ impl Shared {
     }
 
     async fn ask_round(&self) -> Round {
-        let ask = async |replica| Some((replica, self.peers.call(replica, &Message::Stand, &[]).await.ok()?));
+        let ask = async |replica| {
+            let (stands, seen) = tokio::join!(
+                self.peers.call(replica, &Message::Stand, &[]),
+                self.peers.call(replica, &Message::Seen, &[])
+            );
+            match seen {
+                Ok((heights, _)) => self.seen.hear(replica, heights),
+                // Those of release 0.6.0 do not know the question.
+                Err(error) if is_refusal(&error) => {}
+                Err(_) => return None,
+            }
+            Some((replica, stands.ok()?))
+        };
         let mut round = Round::default();
         for (replica, (standing, body)) in join_all(self.peers.others().map(ask)).await.into_iter().flatten() {
             round.standings.push((replica, standing));
             round.processes.insert(replica, u64::try_from_slice(&body).ok());
         }
+        let has_blocks =
+            self.height().max(self.found_height) > 0 || round.standings.iter().any(|(_, it)| it.height > 0);
+        self.seen.update(|inquiry| inquiry.note_round(&round.processes, has_blocks, Instant::now()));
         round
     }
 

@@ -12,9 +12,16 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::link::invalid;
 use tidewater_rules::{Genesis, Hash, Schedule, SecretKey};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::sleep,
+};
 
-use super::{image::Image, rejoin::Highest};
+use super::{
+    image::Image,
+    inquiry::Inquiry,
+    rejoin::{Highest, Ledger, RETRY, is_vouched_for},
+};
 use crate::{
     peer::{Message, Peers},
     replica::{Shared, identify},
@@ -31,7 +38,7 @@ pub struct Wait {
     pub silent: Vec<String>,
     /// The last block that the others and this one know.
     pub height: u64,
-    /// The URLs of the gateways, which may have seen a later one.
+    /// The names of the gateways that have not answered, and so may have seen a later one.
     pub gateways: Vec<String>,
 }
 
@@ -92,9 +99,24 @@ impl Shared {
         image
     }
 
-    /// Fails where an operator's word would be wrong, or of no use.
+    /// Fails where an operator's word would be wrong, or of no use. The gateways and the archives get their time first.
     async fn describe_wait(&self) -> Result<(Wait, Image), String> {
-        let Err(standings) = self.survey().await else { return Err(NOT_WAITING.into()) };
+        loop {
+            if let Some(described) = self.describe_if_listened().await? {
+                return Ok(described);
+            }
+            while !self.seen.has_listened() {
+                sleep(RETRY).await;
+            }
+        }
+    }
+
+    async fn describe_if_listened(&self) -> Result<Option<(Wait, Image)>, String> {
+        let standings = match self.survey().await {
+            Ok(all) if is_vouched_for(self.me, &all) => return Err(NOT_WAITING.into()),
+            Ok(all) => return self.take_highest(all, Ledger::Stopped).await.and(Err(NOT_WAITING.into())),
+            Err(some) => some,
+        };
         let genesis = self.base.genesis();
         if self.standing().reach.is_none() || self.journal.had_read_error() {
             return Err("its own Raft journal is missing or damaged, so it may have forgotten anything".into());
@@ -106,10 +128,10 @@ impl Shared {
                 genesis.ledger.len()
             ));
         }
-        let silent = self.silent_names(&standings);
-        let Highest { image, height, gateways } = self.take_highest(standings).await?;
+        let (silent, has_listened) = (self.silent_names(&standings), self.seen.has_listened());
+        let Highest { image, height } = self.take_highest(standings, Ledger::Stopped).await?;
         let id = Hash::tagged("wait", &(self.peers.process, &silent)).to_string()[..8].into();
-        let gateways = gateways.as_ref().unwrap_or(&genesis.gateways).iter().map(|it| it.api.clone()).collect();
-        Ok((Wait { id, silent, height, gateways }, image))
+        let gateways = self.seen.inquiry.lock().as_ref().map(Inquiry::silent_gateways).unwrap_or_default();
+        Ok(has_listened.then_some((Wait { id, silent, height, gateways }, image)))
     }
 }

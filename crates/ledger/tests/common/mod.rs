@@ -155,7 +155,8 @@ impl Cluster {
                 clock: Arc::new(move || system_clock()().strict_add_signed(skew.load(Relaxed))),
                 gate: Some(cut.clone()),
                 names: Default::default(),
-                settings: Settings { snapshot_entries: 16, ..Settings::default() },
+                // Most tests have no gateway to wait for.
+                settings: Settings { snapshot_entries: 16, start_patience: Duration::ZERO, ..Settings::default() },
             };
             Replica::init(&genesis, config.key.public(), &config.dir, Arc::new(tidewater_store::OsDisk)).unwrap();
             Node { replica: None, config, disk: FaultDisk::new(), cut, skew_ms }

@@ -23,7 +23,7 @@ use tidewater_rules::encode;
 
 use crate::common::*;
 
-fn folder(path: &Path) -> Location {
+pub fn folder(path: &Path) -> Location {
     fs::write(path.join("tidewater-archive"), "").unwrap();
     Location { folder: Some(path.into()), redundant: true, ..Location::default() }
 }
@@ -44,7 +44,7 @@ async fn with_archives(replicas: u32, archives: &[Location], keep_bytes: u64) ->
 }
 
 impl Cluster {
-    fn set_archives(&mut self, archives: &[Location], keep_bytes: u64) {
+    pub fn set_archives(&mut self, archives: &[Location], keep_bytes: u64) {
         for node in &mut self.nodes {
             (node.config.settings.archives, node.config.settings.keep_bytes) = (archives.into(), keep_bytes);
         }
@@ -279,7 +279,13 @@ async fn a_second_ledger_with_the_same_genesis_changes_nothing_in_the_firsts_arc
     fs::remove_dir_all(cluster.data(0)).unwrap();
     tidewater_ledger::Replica::init(&cluster.genesis, node.config.key.public(), &node.config.dir, node.disk.clone())
         .unwrap();
+    // The archive's mark would stop the founding.
+    let (marker, aside) = (dir.path().join("tidewater-archive"), dir.path().join("aside"));
+    let marks = cluster.objects(dir.path()).join("marks");
+    fs::remove_file(&marker).and_then(|()| fs::rename(&marks, &aside)).unwrap();
     cluster.start(0).await;
+    until(|| cluster.top() > 0).await;
+    fs::rename(&aside, &marks).and_then(|()| fs::write(&marker, "")).unwrap();
     until(|| cluster.top() > height + 5).await;
     cluster.until_archives(|archive| archive.fault.as_ref().is_some_and(|why| why.contains("second ledger"))).await;
     assert_eq!((cluster.status(0).history.unwrap().pruned_height, fs::read(&first).unwrap()), (0, block));

@@ -6,6 +6,7 @@ mod faults;
 mod files;
 mod founding;
 mod history;
+mod last_blocks;
 mod late;
 mod network;
 mod partitions;

@@ -29,7 +29,7 @@ impl Cluster {
     }
 
     /// Has a replica describe its wait, or end the one that it has described.
-    async fn waive(&self, n: usize, wait: Option<&Wait>) -> io::Result<Wait> {
+    pub async fn waive(&self, n: usize, wait: Option<&Wait>) -> io::Result<Wait> {
         let Config { genesis, key, listen, .. } = self.nodes[n].config.clone();
         waive(genesis, key, listen, wait.map(|wait| wait.id.clone())).await
     }
@@ -69,13 +69,13 @@ impl Cluster {
         (silent, left)
     }
 
-    async fn start_each(&mut self, places: &[usize]) {
+    pub async fn start_each(&mut self, places: &[usize]) {
         for &n in places {
             self.start(n).await;
         }
     }
 
-    async fn stop_each(&mut self, places: &[usize]) {
+    pub async fn stop_each(&mut self, places: &[usize]) {
         for &n in places {
             self.stop(n).await;
         }

@@ -24,7 +24,8 @@ fn start(cluster: &Cluster, n: u32) -> Node {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_refuses_a_second_ledger_running_or_restarted_and_goes_on_with_the_first() {
     let mut cluster = Cluster::plan(1, 20, short).started().await;
-    let client = Client::new(cluster.genesis.clone()).with_timeout(Duration::from_millis(200));
+    let (client, cut) = (Client::new(cluster.genesis.clone()), Arc::<Cut>::default());
+    let client = client.with_timeout(Duration::from_millis(200)).with_gate(key(20).public(), Some(cut.clone()));
     let running =
         node_with(&cluster, 20, |dir| settler_on(client.clone(), 20, dir, Settings::default(), Arc::new(OsDisk)));
     let restarted = start(&cluster, 21);
@@ -35,7 +36,11 @@ async fn a_node_refuses_a_second_ledger_running_or_restarted_and_goes_on_with_th
     let (data, aside) = (cluster.data(0), cluster.dir.path().join("aside"));
     fs::rename(&data, &aside).unwrap();
     Replica::init(&cluster.genesis, key(50).public(), &data, Arc::new(OsDisk)).unwrap();
+    // The node's block would stop the founding.
+    cut.0.send_replace(true);
     cluster.start(0).await;
+    until(|| cluster.status(0).term > 0).await;
+    cut.0.send_replace(false);
 
     let nodes = [running, start(&cluster, 21)];
     until(|| nodes.iter().all(|node| node.settler.status().contradiction.is_some())).await;
@@ -101,6 +106,49 @@ async fn a_gateways_last_block_keeps_restored_replicas_from_going_on_with_one_th
     fs::rename(&folders[0][1], cluster.data(0)).unwrap();
     cluster.start(0).await;
     until(|| gateway.settler.status().height > held + 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_gateways_answer_a_start_with_the_blocks_on_their_disks() {
+    let mut cluster = Cluster::running(1).await;
+    let [data, backup, newest] = ["", "backup", "newest"].map(|name| cluster.data(0).with_extension(name));
+    cluster.stop(0).await;
+    assert!(Command::new("cp").arg("-a").arg(&data).arg(&backup).status().unwrap().success());
+    cluster.start(0).await;
+    cluster.all_ready().await;
+    // These blocks settle nothing, so the gateway's journal does not have them.
+    let (later, gateway) = (cluster.status(0).height + 3, start(&cluster, 0));
+    let kept = || fs::read(folder(&cluster, 0).join("ledger.block")).ok();
+    until(|| gateway.settler.status().height > later && kept().is_some()).await;
+    gateway.stop().await;
+    cluster.stop(0).await;
+    fs::rename(&data, &newest).and_then(|()| fs::rename(&backup, &data)).unwrap();
+
+    // Only the answers of all eight end its wait in time, and seven are of empty gateways.
+    cluster.nodes[0].config.settings.start_patience = Duration::from_secs(3_600);
+    cluster.start(0).await;
+    let gateways = Vec::from_iter((0..GATEWAYS).map(|n| start(&cluster, n)));
+    until(|| cluster.status(0).waiting_for.unwrap().contains("gateways have seen block")).await;
+    cluster.stop(0).await;
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&newest, &data)).unwrap();
+    cluster.start(0).await;
+    until(|| gateways.iter().all(|gateway| gateway.settler.status().height > later)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_follower_shows_a_waiting_replica_the_last_block_in_its_journal() {
+    let mut cluster = Cluster::running(1).await;
+    let follower = start(&cluster, 20);
+    settles(&cluster, &follower).await;
+    until(|| follower.log.last_block().is_ok()).await;
+    follower.stop().await;
+    fs::remove_file(folder(&cluster, 20).join("ledger.block")).ok();
+    cluster.stop(0).await;
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    // With no journal it waits for good.
+    cluster.start(0).await;
+    let _follower = start(&cluster, 20);
+    until(|| cluster.data(0).join("seen").exists()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,159 @@
+//! The highest block that is known to exist outside the replicas' logs. A [starting](super::rejoin) replica goes on from no log
+//! that lacks it.
+//!
+//! Only the replicas' own signatures count, on a block or on an archive's mark. So it does not matter who brings the evidence,
+//! and no liar can stop the ledger with it.
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use borsh::BorshDeserialize;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_ledger_client::{LastBlock, Question, link::invalid};
+use tidewater_rules::{SignedBlock, Verify, encode};
+use tokio::{sync::watch, time::sleep};
+
+use super::inquiry::Inquiry;
+use crate::{
+    files::{Files, Key},
+    history::{Mark, Stores},
+    replica::Shared,
+};
+
+const POLL: Duration = Duration::from_millis(50);
+/// After a failure of the disk, or of an archive.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// What one replica tells the others.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Heights {
+    /// Of a block that it or another replica has been shown.
+    pub shown: u64,
+    /// Of a mark that it has read itself during this start.
+    pub marked: u64,
+}
+
+pub struct Seen {
+    shown: watch::Sender<u64>,
+    /// By place, [`Heights::marked`] as each replica last told it. The archives keep their marks, so these are not stored, and
+    /// the archive of another ledger stops nothing once it is out of the settings.
+    marked: Mutex<Vec<u64>>,
+    /// Only while the replica is starting.
+    pub inquiry: Mutex<Option<Inquiry>>,
+}
+
+impl Seen {
+    pub fn open(files: &Files, replicas: usize) -> Seen {
+        let shown = watch::Sender::new(files.decode(Key::Seen).unwrap_or(0));
+        Seen { shown, marked: Mutex::new(vec![0; replicas]), inquiry: Mutex::default() }
+    }
+
+    pub fn shown(&self) -> u64 {
+        *self.shown.borrow()
+    }
+
+    pub fn marked(&self) -> u64 {
+        self.marked.lock().iter().copied().max().unwrap_or(0)
+    }
+
+    fn raise(&self, height: u64) {
+        self.shown.send_if_modified(|shown| std::mem::replace(shown, height.max(*shown)) < height);
+    }
+
+    pub fn heights(&self, me: usize) -> Heights {
+        Heights { shown: self.shown(), marked: self.marked.lock()[me] }
+    }
+
+    pub fn hear(&self, replica: usize, heights: Heights) {
+        self.raise(heights.shown);
+        self.marked.lock()[replica] = heights.marked;
+    }
+
+    pub fn question(&self) -> Option<Question> {
+        self.inquiry.lock().as_ref()?.question()
+    }
+
+    pub fn has_listened(&self) -> bool {
+        self.inquiry.lock().as_ref().is_some_and(|inquiry| inquiry.is_over(Instant::now()))
+    }
+
+    pub fn update(&self, change: impl FnOnce(&mut Inquiry)) {
+        self.inquiry.lock().as_mut().map(change);
+    }
+}
+
+impl Shared {
+    /// Those up to its own head say nothing new, and are not checked.
+    pub fn note_seen(&self, block: &SignedBlock) -> io::Result<()> {
+        if block.value.height > self.seen.shown().max(self.height()) {
+            block.verify(&self.base)?;
+            self.seen.raise(block.value.height);
+        }
+        Ok(())
+    }
+
+    pub fn note_last_block(&self, answer: &LastBlock) -> io::Result<()> {
+        // First the block, since the answer may be the one that ends the inquiry.
+        answer.block.iter().try_for_each(|block| self.note_seen(block))?;
+        if !answer.is_signed(self.base.chain()) {
+            return Err(invalid("the gateway has not signed that"));
+        }
+        let has_block = answer.block.is_some();
+        self.seen.update(|inquiry| inquiry.note_gateway(answer.question, answer.gateway, has_block, Instant::now()));
+        Ok(())
+    }
+
+    /// Keeps the height that it was shown on its disk. Nothing waits for that, since the disk may hang.
+    pub async fn store_seen(self: Arc<Self>) {
+        let mut shown = self.seen.shown.subscribe();
+        let mut stored = self.files.load(Key::Seen).await.and_then(|bytes| u64::try_from_slice(&bytes).ok());
+        while let Ok(height) = shown.wait_for(|height| *height > stored.unwrap_or(0)).await.map(|height| *height) {
+            match self.files.store(Key::Seen, encode(&height).into()).await {
+                Ok(()) => stored = Some(height),
+                Err(_) => sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// Reads every archive's marks for each question of the inquiry. It never returns.
+    pub async fn ask_archives(&self) {
+        let keep_asking = async |archive| {
+            let mut answered = None;
+            loop {
+                match self.seen.question().filter(|question| Some(*question) != answered) {
+                    Some(question) if self.note_marks(archive).await.is_ok() => {
+                        self.seen.update(|inquiry| inquiry.note_archive(question, archive));
+                        answered = Some(question);
+                    }
+                    Some(_) => sleep(RETRY).await,
+                    None => sleep(POLL).await,
+                }
+            }
+        };
+        join_all((0..self.archives.len()).map(keep_asking)).await;
+        std::future::pending().await
+    }
+
+    /// Any one mark shows that its block was signed, whatever has become of the archive's other files.
+    async fn note_marks(&self, archive: usize) -> io::Result<()> {
+        let mut outcome = Ok(());
+        for place in 0..=self.base.genesis().ledger.len() {
+            match self.get(archive, Key::Mark(place)).await {
+                Ok(bytes) => {
+                    let mark = bytes.and_then(|bytes| Mark::try_from_slice(&bytes).ok());
+                    let own = &mut self.seen.marked.lock()[self.me];
+                    *own = mark.map_or(0, |mark| mark.height).max(*own);
+                }
+                // No replica has written that.
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+                Err(error) => outcome = Err(error),
+            }
+        }
+        outcome
+    }
+}
