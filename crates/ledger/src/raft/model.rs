@@ -37,8 +37,8 @@ enum Rule {
     TrustAnyWord,
     /// Without waiting for the gateways' answers, as in release 0.6.0.
     HearWhoCallsFirst,
-    /// On answers of gateways that are older than another replica's start.
-    AskGatewaysOnce,
+    /// Without heeding what the gateways show.
+    IgnoreGateways,
 }
 
 #[derive(Clone, Default)]
@@ -194,8 +194,11 @@ impl World {
 
     fn step(&mut self) {
         let n = self.rng.random_range(0..self.nodes.len());
-        match self.rng.random_range(0..200) {
+        // Blocks need calm stretches.
+        let is_calm = self.gateways.is_some() && self.rng.random_bool(0.8);
+        match self.rng.random_range(if is_calm { 12 } else { 0 }..200) {
             0..2 => self.nodes[n].role = Role::Down,
+            2 if self.gateways.is_some() && self.rng.random_bool(0.5) => self.restore_all(),
             2 => (0..self.nodes.len()).for_each(|n| self.lose_power(n)),
             3..7 => self.take_snapshot(n),
             7..9 => self.hold_links(n),

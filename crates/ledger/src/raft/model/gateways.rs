@@ -35,7 +35,7 @@ fn entries_of(image: &Image, kind: &'static [u8]) -> impl Iterator<Item = LogId>
 
 impl World {
     pub(super) fn begin_inquiry(&mut self, n: usize) {
-        // An operator keeps the folder that he replaces, and can go back to it.
+        // An operator keeps each folder that is replaced, and can go back to it.
         self.take_snapshot(n);
         // A process's connections end with it.
         self.messages.retain(|message| message.from != n);
@@ -43,10 +43,19 @@ impl World {
         gateways.inquiries.insert(n, Inquiry::new(gateways.members.clone(), 0, START_PATIENCE, Duration::MAX));
     }
 
+    /// Starts most replicas on older disks, and the rest on their own.
+    pub(super) fn restore_all(&mut self) {
+        for n in 0..self.nodes.len() {
+            let older = self.nodes[n].snapshots.iter().choose(&mut self.rng).cloned();
+            let older = older.filter(|_| self.rng.random_bool(0.8));
+            self.begin_inquiry(n);
+            self.start_on(n, older);
+        }
+    }
+
     pub(super) fn note_round(&mut self, n: usize, round: &Round) {
         let Some(Gateways { inquiries, now, .. }) = &mut self.gateways else { return };
-        let processes = if self.rule == Rule::AskGatewaysOnce { &BTreeMap::new() } else { &round.processes };
-        inquiries.get_mut(&n).unwrap().note_round(processes, false, *now);
+        inquiries.get_mut(&n).unwrap().note_round(&round.processes, false, *now);
     }
 
     pub(super) fn has_listened(&self, n: usize) -> bool {
@@ -97,7 +106,7 @@ impl World {
         let logged = entries_of(&highest.image, PUBLISH).count();
         disk.seen = disks().map(|disk| disk.seen).max().unwrap();
         self.gateways.iter_mut().for_each(|gateways| gateways.refusals += usize::from(logged < disk.seen));
-        logged < disk.seen
+        logged < disk.seen && self.rule != Rule::IgnoreGateways
     }
 }
 
@@ -115,12 +124,12 @@ fn no_rollback_of_any_number_of_replicas_signs_a_height_twice_while_gateways_are
     let runs = (0..seeds()).map(|seed| run(Rule::Product, seed).unwrap_or_else(|| panic!("seed {seed} forks")));
     let (blocks, refusals) = runs.fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1));
     println!("{blocks} blocks, {refusals} refusals");
-    assert!(blocks as u64 > seeds() / 2 && refusals > 0, "the runs do too little to show anything");
+    assert!(blocks as u64 > seeds() && refusals > 0, "the runs do too little to show anything");
 }
 
 #[test]
 fn each_wrong_way_to_hear_the_gateways_signs_one_twice() {
-    for rule in [Rule::HearWhoCallsFirst, Rule::AskGatewaysOnce] {
+    for rule in [Rule::HearWhoCallsFirst, Rule::IgnoreGateways] {
         let seed = (0..100_000).find(|seed| run(rule, *seed).is_none());
         println!("{rule:?} forks at seed {seed:?}");
         assert!(seed.is_some(), "{rule:?}");
