@@ -430,7 +430,7 @@ impl World {
         let node = &self.nodes[n];
         if matches!(&node.role, Role::Starting(survey) if survey.answers.len() + 1 >= self.majority())
             && node.disk.image.reach().is_some()
-            && (!node.has_forgotten || self.rule == Rule::TrustAnyWord || self.gateways.is_some())
+            && (!node.has_forgotten || self.rule == Rule::TrustAnyWord)
             && self.has_listened(n)
         {
             self.rejoin(n);

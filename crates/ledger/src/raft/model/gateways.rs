@@ -135,3 +135,9 @@ fn each_wrong_way_to_hear_the_gateways_signs_one_twice() {
         assert!(seed.is_some(), "{rule:?}");
     }
 }
+
+/// The stated bound. The silent replica has gone further than any block shows, and overrules the rest when it is back.
+#[test]
+fn a_false_word_of_an_operator_can_still_sign_one_twice() {
+    assert_eq!(run(Rule::TrustAnyWord, 18_168), None);
+}

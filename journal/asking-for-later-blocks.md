@@ -1,0 +1,33 @@
+# Asking for later blocks before a stopped ledger starts
+
+Every replica that had a block can be restored from an older backup. Nothing on their disks shows that, so only others can stop them from
+[signing its height again](bugs/restored-replicas-fork-before-anyone-shows-a-block.md). [The manual](../docs/internals/base-ledger.md#later-blocks) has the rule.
+
+## Options
+
+All that lost were only argued.
+
+| Question | Chosen | Lost |
+| --- | --- | --- |
+| How to ask a gateway | A random question beside the answer to its clock report, which comes each second anyway | Calling its API: gateways choose those URLs, and many are private. Polling by gateways: twice the idle calls. |
+| What ends the wait | Signed answers, tied to the question | A fixed pause slows every start. Unsigned answers let one liar speak for all. |
+| How long the silent get | 3 s once a quorum has shown blocks, otherwise 20 s | 20 s always: one of 64 is always down, and saving may need the ledger within 10 s. For ever: the ledger must start with no gateway. |
+| Who may skip it | A starter for whom a running ledger commits an entry, or that a replica in every quorum vouches for | Trusting "I lead": a deposed or paused leader says that too. |
+| How old an answer may be | Younger than every other replica's process | Once for each start: a starter that was cut off could go on by answers from before the last blocks, and then vouch for the rest. |
+| An archive's mark | It stops only a start with no leader, and is not stored | Storing it: one restart with another ledger's archive would stop that replica for good. |
+| Evidence that comes after the start | It is stored, and stops the next start | Stopping a running ledger: the first height is signed at once anyway, and after an agreed fork any holder of an old block could stop it. |
+| A first start | The same rule, but no longer than the chain is old, and at least 3 s | No check, as before: `init` on emptied replicas founded a second ledger beside running gateways. |
+
+## The model
+
+`crates/ledger/src/raft/model/gateways.rs` adds blocks and eight gateways to [the model of rejoining](when-a-replica-may-go-on.md#the-model). Any number of replicas may forget anything. Each block
+reaches three gateways, and the 20 s never run out. The inquiry is the product's code. Archives and followers are left out.
+
+| Rule | Result |
+| --- | --- |
+| The product's | No height is signed twice in 1,000 runs |
+| Go on without waiting for answers, as 0.6.0 did | Signs a height twice at seed 380 |
+| Ignore what gateways show | At seed 8 |
+| Also take an operator's word on a restored folder | At seed 18,168. No gateway has a later block there, so it is part of the stated bound. |
+
+The model cannot show why answers must be younger than the other processes: its restarted replica never counts itself as bound, where a real one reads that from its snapshot.
