@@ -19,6 +19,7 @@ use crate::{
     Gateway, Rejection, Release, Standing, VOTE_RULES, Vote,
     history::TermsHistory,
     payment::day_blocks,
+    quorums::deciding_sets,
     registry::{LOCKED_WINDOWS, Registry, absent_slots},
     rejection::{ensure, valid},
     replacement::RETIRING_RULES,
@@ -75,7 +76,8 @@ pub struct AdoptionStatus {
     /// Those of the newest epoch, and the first slot that has them.
     pub terms: Terms,
     pub first_slot: Slot,
-    /// The terms that have votes, each with the names of its voters, and how many it takes.
+    /// The terms that have votes, each with the names of its voters, and how many it takes. Those are of the newest set or, once
+    /// that has agreed, of an earlier one that has yet to.
     pub votes: Vec<(Terms, Vec<String>)>,
     pub quorum: u32,
     pub ordered: Option<Ordered>,
@@ -259,16 +261,15 @@ impl Adoption {
         unready.iter().all(|key| silence(key) > grace_blocks && 2 * up > genesis.ledger.len())
     }
 
-    /// Counts the votes for the block at `height`, and tells the registry who lags.
-    pub fn note_block(&mut self, schedule: &Schedule, registry: &mut Registry, height: u64) {
+    /// Counts the votes for the block at `height`, whose log ends in slot `tip`, and tells the registry who lags.
+    pub fn note_block(&mut self, schedule: &Schedule, registry: &mut Registry, height: u64, tip: Slot) {
         let (genesis, set, current) = (schedule.genesis(), newest(schedule), schedule.newest_terms());
         self.votes.retain(|id, _| registry.gateways.get(id).is_some_and(|g| g.standing != Standing::Slashed));
         self.words.retain(|key, _| registry.by_key(key).is_some() || genesis.ledger.iter().any(|r| r.key == *key));
         // Before version 6, votes against an order outlast it. In a smaller set they must not lower the version.
         let coming = &self.coming_terms(schedule);
         self.votes.retain(|_, terms| terms.rules >= current.rules && terms != coming);
-        let carried = self.tally(set).into_iter().find(|(_, voters)| voters.len() >= set.quorum());
-        if let Some((terms, _)) = carried {
+        if let Some(terms) = self.carried(set).filter(|_| self.unconvinced_set(schedule, tip).is_none()) {
             self.votes.clear();
             self.ordered = (terms != current).then_some(Ordered { terms, height, drop_height: None });
         }
@@ -298,6 +299,17 @@ impl Adoption {
                 gateway.standing = Standing::Absent;
             }
         }
+    }
+
+    fn carried(&self, set: &Epoch) -> Option<Terms> {
+        self.tally(set).into_iter().find(|(_, voters)| voters.len() >= set.quorum()).map(|(terms, _)| terms)
+    }
+
+    /// A set from `tip`'s on that lacks a quorum for what the newest has carried. Terms bear on them all, since an order stops
+    /// withdrawals and replaces the attesters long before its first slot.
+    fn unconvinced_set<'a>(&self, schedule: &'a Schedule, tip: Slot) -> Option<&'a Epoch> {
+        let terms = self.carried(newest(schedule))?;
+        deciding_sets(schedule, tip, schedule.end_slot() - 1).find(|set| self.carried(set).as_ref() != Some(&terms))
     }
 
     /// The terms that members of `set` have voted for, each with those members.
@@ -332,8 +344,8 @@ impl Adoption {
         ordered.terms
     }
 
-    pub fn status(&self, schedule: &Schedule, registry: &Registry, height: u64) -> AdoptionStatus {
-        let (genesis, set) = (schedule.genesis(), newest(schedule));
+    pub fn status(&self, schedule: &Schedule, registry: &Registry, height: u64, tip: Slot) -> AdoptionStatus {
+        let (genesis, set) = (schedule.genesis(), self.unconvinced_set(schedule, tip).unwrap_or(newest(schedule)));
         let replicas = genesis.ledger.iter().map(|replica| (&replica.name, replica.key));
         let gateways = registry.gateways.values().filter(|gateway| gateway.standing != Standing::Slashed);
         let gateways = gateways.filter(|gateway| !registry.is_retired(gateway));

@@ -5,6 +5,7 @@
 //! and no part of the log is awaited, the ledger *signs off*: it fixes the floor that the chain goes on from, and refuses the checkpoints above that.
 
 mod missing;
+mod orders;
 mod request;
 mod tails;
 
@@ -20,13 +21,14 @@ use tidewater_rules::{
     walk::passes_tails_on,
 };
 
-use self::{missing::waits_for_evidence, tails::Tails};
+use self::{missing::waits_for_evidence, orders::Order, tails::Tails};
 pub use self::{
     request::StallRequest,
     tails::{MAX_CERTIFIED_BYTES, MAX_UNCERTIFIED_BYTES},
 };
 use crate::{
     Rejection,
+    quorums::asks_every_set,
     rejection::{ensure, valid},
 };
 
@@ -46,13 +48,6 @@ const UPLOAD_TICKS: u64 = 60;
 /// that replicas serve, give or take one request of the largest size.
 const SLOWEST_BYTES_PER_TICK: u64 = 2_000;
 const MAX_CREDIT_TICKS: u64 = (MAX_OPENING_BYTES + MAX_FRAGMENT_BYTES) as u64 / SLOWEST_BYTES_PER_TICK + UPLOAD_TICKS;
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-struct Order {
-    slot: Slot,
-    /// A checkpoint of a later slot shows that the chain has gone on by itself.
-    lapses_after: Slot,
-}
 
 /// A sign-off, for as long as proofs about its slots are taken.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -106,21 +101,17 @@ tidewater_rules::marked_layout!(
     } + [given_up, armed]
 );
 
-/// The id of an operator's gateway in the set of `slot`.
-fn operator(schedule: &Schedule, slot: Slot, key: PublicKey) -> Result<GatewayId, Rejection> {
-    let member = schedule.epoch(slot)?.members.iter().find(|member| member.key == key);
-    Ok(member.ok_or(Rejection::Invalid(format!("the gateway is not in the set of slot {slot}")))?.id)
+/// The highest of its slots that a quorum of `set` has reached, given how far each gateway has.
+fn reached_in(set: &Epoch, reached: &BTreeMap<GatewayId, Slot>) -> Option<Slot> {
+    let mut slots = Vec::from_iter(set.members.iter().filter_map(|member| reached.get(&member.id).copied()));
+    slots.sort_unstable();
+    let slot = slots.into_iter().nth_back(set.quorum() - 1)?;
+    (slot >= set.first_slot).then_some(slot.min(set.end_slot - 1))
 }
 
-/// The highest slot that a quorum of its own set has reached, given how far each gateway has.
+/// The highest slot that a quorum of its own set has reached.
 fn reached_by_quorum(schedule: &Schedule, reached: &BTreeMap<GatewayId, Slot>) -> Option<Slot> {
-    let in_epoch = |epoch: &Epoch| {
-        let mut slots = Vec::from_iter(epoch.members.iter().filter_map(|member| reached.get(&member.id).copied()));
-        slots.sort_unstable();
-        let slot = slots.into_iter().nth_back(epoch.quorum() - 1)?;
-        (slot >= epoch.first_slot).then_some(slot.min(epoch.end_slot - 1))
-    };
-    schedule.epochs().rev().find_map(in_epoch)
+    schedule.epochs().rev().find_map(|set| reached_in(set, reached))
 }
 
 impl Stall {
@@ -274,19 +265,6 @@ impl Stall {
         Ok(())
     }
 
-    fn take_order(&mut self, key: PublicKey, order: Order, schedule: &Schedule, tip: &Header) -> Result<(), Rejection> {
-        ensure(order.slot >= tip.slot.max(self.signed_off_below()), Rejection::NothingNew)?;
-        let id = operator(schedule, order.slot, key)?;
-        ensure(self.orders.get(&id).is_none_or(|old| old.slot < order.slot), Rejection::NothingNew)?;
-        self.orders.insert(id, order);
-        let ordered = reached_by_quorum(schedule, &self.orders.iter().map(|(id, order)| (*id, order.slot)).collect());
-        if ordered > self.ordered {
-            (self.ordered, self.quiet_ticks, self.credit_ticks) = (ordered, 0, MAX_CREDIT_TICKS);
-            self.halted.clear();
-        }
-        Ok(())
-    }
-
     fn take_halt(&mut self, key: PublicKey, slot: Slot, schedule: &Schedule) -> Result<(), Rejection> {
         valid(self.ordered == Some(slot), "no sign-off of that slot is ordered")?;
         ensure(schedule.id_of(&key).is_some(), Rejection::NotRegistered)?;
@@ -327,7 +305,7 @@ impl Stall {
     }
 
     /// The inbox's log has grown from `before` to `tip`.
-    pub fn follow(&mut self, before: &Header, tip: &Header) {
+    pub fn follow(&mut self, schedule: &Schedule, before: &Header, tip: &Header) {
         self.version += u64::from(self.armed.take_if(|armed| !armed.reaches(tip.slot)).is_some());
         if self.is_empty(before) {
             return;
@@ -341,6 +319,10 @@ impl Stall {
         let orders = self.orders.len();
         self.orders.retain(|_, order| order.lapses_after >= tip.slot);
         self.round += u64::from(self.orders.len() < orders);
+        if asks_every_set(schedule) {
+            // The log may have left a set behind whose quorum was lacking.
+            self.count_orders(schedule, tip);
+        }
         // Evidence can come before the board opens, and a late batch of a chain that is still stuck must not wipe it out.
         if self.is_empty(tip) || (was_in_use && !self.is_in_use(tip)) {
             self.tails = Tails::default();

@@ -245,7 +245,7 @@ impl State {
         let skipped = self.inbox.accept(batch, self.schedule.genesis().slot_at(time_ms))?;
         self.registry.observe(&self.schedule, last.slot, batch);
         self.bills.meter(&self.schedule, batch, skipped);
-        self.stall.follow(&last, &self.inbox.tip);
+        self.stall.follow(&self.schedule, &last, &self.inbox.tip);
         Ok(Outcome::Batch { skipped: skipped as u32, added: (batch.fragments.len() - skipped) as u32 })
     }
 
@@ -297,7 +297,7 @@ impl State {
         let progress = Progress { now, slots, has_batch: !self.inbox.unsealed.is_empty() };
         // Before the next set is chosen, so that a debtor's order to rejoin gains it nothing.
         self.penalties.burnt += self.bills.note_block(height, tip.slot, &mut self.registry, &mut self.accounts);
-        self.adoption.note_block(&self.schedule, &mut self.registry, height);
+        self.adoption.note_block(&self.schedule, &mut self.registry, height, tip.slot);
         let State { schedule, registry, adoption, .. } = self;
         let epochs = epochs::extend(schedule, registry, adoption, &progress, reached, entropy, sealer);
         let (genesis, history) = (self.schedule.genesis(), &self.adoption.history);
@@ -442,7 +442,7 @@ impl State {
     }
 
     pub fn adoption(&self) -> AdoptionStatus {
-        self.adoption.status(&self.schedule, &self.registry, self.height())
+        self.adoption.status(&self.schedule, &self.registry, self.height(), self.inbox.tip.slot)
     }
 
     pub fn height(&self) -> u64 {

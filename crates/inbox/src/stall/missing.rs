@@ -1,8 +1,10 @@
 //! What a sign-off has evidence of and lacks. No timer gives that up, but only a quorum of operators who name it.
 
-use tidewater_rules::{Certificate, EVIDENCE_RULES, FragmentId, Header, Missing, Position, PublicKey, Schedule, Slot};
+use tidewater_rules::{
+    Certificate, EVIDENCE_RULES, Epoch, FragmentId, GatewayId, Header, Missing, Position, PublicKey, Schedule, Slot,
+};
 
-use super::{Stall, operator};
+use super::Stall;
 use crate::{
     Rejection,
     rejection::{ensure, valid},
@@ -16,7 +18,7 @@ pub(super) fn waits_for_evidence(schedule: &Schedule, slot: Slot) -> bool {
 impl Stall {
     pub(super) fn missing(&self, schedule: &Schedule, tip: &Header) -> Option<Missing> {
         let ordered = self.ordered.filter(|slot| waits_for_evidence(schedule, *slot))?;
-        let (tails, set) = (&self.tails, schedule.epoch(ordered).ok()?);
+        let (tails, sets) = (&self.tails, self.sets_up_to(ordered, schedule, tip));
         let (floor, whole) = (tails.floor(tip), tails.above(tip.id()));
         let kept = tails.fragments.get(&floor.hash).map_or(tip, |floor| &floor.header().header).end_index();
         let lacks = |id: &FragmentId| id.position > floor.position && !whole.contains(&id.hash);
@@ -36,8 +38,8 @@ impl Stall {
                 .map(|(_, shown)| shown.header.end_index())
                 .fold(kept, u64::max)
         };
-        let given_up =
-            self.given_up.iter().flatten().filter(|(id, through)| **through >= end && set.member(**id).is_some());
+        let decides = |id: GatewayId| sets.iter().any(|set| set.member(id).is_some());
+        let given_up = self.given_up.iter().flatten().filter(|(id, through)| **through >= end && decides(**id));
         Some(Missing {
             end,
             kept,
@@ -49,8 +51,9 @@ impl Stall {
     }
 
     pub(super) fn awaits_missing(&self, ordered: Slot, schedule: &Schedule, tip: &Header) -> bool {
-        let quorum = schedule.epoch(ordered).map_or(usize::MAX, |set| set.quorum());
-        self.missing(schedule, tip).is_some_and(|missing| missing.given_up_by.len() < quorum)
+        let Some(Missing { given_up_by, .. }) = self.missing(schedule, tip) else { return false };
+        let lacks = |set: &&Epoch| given_up_by.iter().filter(|id| set.member(**id).is_some()).count() < set.quorum();
+        self.sets_up_to(ordered, schedule, tip).iter().any(lacks)
     }
 
     /// `through` may lie beyond what is missing so far, or a liar could force a new round of orders with each receipt that it shows.
@@ -66,7 +69,7 @@ impl Stall {
         };
         valid(through >= end, "more is missing than the order gives up")?;
         valid(through.slot <= ordered.max(end.slot), "nothing can be missing in so late a slot")?;
-        let id = operator(schedule, ordered, key)?;
+        let id = self.operator(key, ordered, schedule, tip)?;
         let earlier = self.given_up.as_ref().and_then(|given_up| given_up.get(&id));
         ensure(earlier < Some(&through), Rejection::NothingNew)?;
         self.given_up.get_or_insert_default().insert(id, through);

@@ -2,6 +2,8 @@
 
 #[path = "board/missing.rs"]
 mod missing;
+#[path = "board/sets.rs"]
+mod sets;
 
 use std::sync::Arc;
 

@@ -8,15 +8,15 @@ use super::*;
 const LONG: u64 = 1_500;
 
 impl World {
-    fn give_up(&mut self, operator: u32, through: Position) -> Result<(), Rejection> {
+    pub(super) fn give_up(&mut self, operator: u32, through: Position) -> Result<(), Rejection> {
         self.send(StallRequest::give_up(&self.chain, &key(operator), through, self.board().round))
     }
 
-    fn give_notice(&mut self, kind: VoteKind, end: &Arc<Fragment>) -> Result<(), Rejection> {
+    pub(super) fn give_notice(&mut self, kind: VoteKind, end: &Arc<Fragment>) -> Result<(), Rejection> {
         self.send(StallRequest::Post(Post::Notice(Anchor::Certificate(self.certificate(kind, end)))))
     }
 
-    fn floor(&self) -> Option<Position> {
+    pub(super) fn floor(&self) -> Option<Position> {
         self.board().sign_offs.last().map(|sign_off| sign_off.floor.position)
     }
 }
