@@ -172,7 +172,7 @@ impl Seen {
     pub fn includes(&self, id: &FragmentId) -> bool {
         self.place(id).is_some()
             || self.finals.binary_search(id).is_ok()
-            || self.finals.front().is_some_and(|oldest| id.position.slot < oldest.position.slot)
+            || self.finals.back().is_some_and(|last| id.position.slot + VALIDITY_SLOTS < last.position.slot)
     }
 
     fn table(&mut self, expiry: Slot) -> &mut Table {

@@ -24,3 +24,19 @@ fn a_user_whose_transactions_collide_cannot_part_a_leader_from_its_witnesses() {
     // Among 300 ids, some begin with the same byte.
     assert!(matches!(ordered_with_keys_of(1), (1..=256, true)));
 }
+
+#[test]
+fn a_fragment_that_lost_before_a_gap_of_slots_does_not_count_while_its_entries_can_be_ordered_again() {
+    let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
+    let first_of = |slot, parent: &Header| {
+        let opening = Some((Slot(slot), Opening::new(Vec::new(), Basis::Closing(*parent))));
+        Arc::new(Fragment::sign(&chain, &key, parent, opening, Entries::default(), false))
+    };
+    let kept = first_of(1, &Header::genesis(&chain));
+    let lost = first_of(5, kept.header());
+    for (slot, is_too_old) in [(5 + VALIDITY_SLOTS, false), (6 + VALIDITY_SLOTS, true)] {
+        let mut seen = Seen::default();
+        seen.finalize(&[kept.clone(), first_of(slot, kept.header())]);
+        assert_eq!((seen.includes(&kept.id()), seen.includes(&lost.id())), (true, is_too_old));
+    }
+}
