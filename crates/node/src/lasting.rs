@@ -43,8 +43,8 @@ mod tests {
     use tidewater_net::{Entropy, UdpSocket};
     use tidewater_protocol::{Client, Event, LedgerWord, Machine, Moment, Now, Output, Span, Status, UnreadyReason};
     use tidewater_rules::{
-        ArmVote, Certificate, GatewayId, Genesis, Member, Offence, Record, Refusal, Replica, Schedule, SecretKey,
-        SignedEpoch, Slot, Transaction,
+        ArmVote, Board, Certificate, GatewayId, Genesis, Holdings, Member, Offence, Record, Refusal, Replica, Schedule,
+        SecretKey, SignedEpoch, Slot, Transaction,
     };
     use tidewater_runtime::Runtime;
     use tidewater_settle::Update;
@@ -87,6 +87,9 @@ mod tests {
         }
         fn hear_ledger(&mut self, _: Now, _: LedgerWord) {}
 
+        fn holdings(&self, _: Now, _: &Board) -> Holdings {
+            Holdings::default()
+        }
         fn dropped_arms(&self, _: Slot) -> Vec<ArmVote> {
             Vec::new()
         }

@@ -13,7 +13,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use tidewater_protocol::{Client, Input, LedgerWord, Machine, Now, Output, Span, Status, Ticket};
-use tidewater_rules::{ArmVote, GatewayId, Position, PublicKey, Record, Refusal, Schedule, Slot, Transaction};
+use tidewater_rules::{
+    ArmVote, Board, GatewayId, Holdings, Position, PublicKey, Record, Refusal, Schedule, Slot, Transaction,
+};
 
 use crate::WrapMachine;
 
@@ -210,6 +212,10 @@ impl Machine for Marked {
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
         self.inner.dropped_arms(slot)
+    }
+
+    fn holdings(&self, now: Now, board: &Board) -> Holdings {
+        self.inner.holdings(now, board)
     }
 }
 

@@ -9,10 +9,10 @@ use tidewater_net::{Entropy, UdpSocket};
 use tidewater_protocol::RecentIds;
 use tidewater_rules::{Genesis, SecretKey};
 use tidewater_runtime::Runtime;
-use tidewater_settle::{Settler, Update};
+use tidewater_settle::{FolderNotices, Settler, Update};
 use tidewater_store::{Log, TenureFile};
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     task::spawn_blocking,
     time::{sleep, timeout},
 };
@@ -43,6 +43,8 @@ const CLIENT_LEDGER_PAGES: usize = 16;
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 /// Lets the last answers and messages leave after a handover.
 const LINGER: Duration = Duration::from_millis(100);
+/// How long a node that cannot write its journal tries to tell a sign-off what that holds, before it gives up its start.
+const LAST_NOTICE_WAIT: Duration = Duration::from_secs(4);
 const FLUSH_WAIT: Duration = Duration::from_secs(3);
 
 pub async fn run(
@@ -53,7 +55,7 @@ pub async fn run(
     mut signals: Signals,
 ) -> Result<()> {
     let (failures, mut failed) = mpsc::channel(1);
-    let (core, answered) = start(&config, genesis, key, environment, failures)?;
+    let (core, answered) = start(&config, genesis, key, environment, failures).await?;
     let life = async {
         if signals.next().await == Stop::AfterHandover && config.role == Role::Gateway {
             tokio::select! {
@@ -87,7 +89,7 @@ async fn hand_over(core: &Core, answered: &AnswerQueue, patience: Duration) {
     }
 }
 
-fn start(
+async fn start(
     config: &Config,
     genesis: Genesis,
     key: SecretKey,
@@ -96,16 +98,6 @@ fn start(
 ) -> Result<(Core, Arc<AnswerQueue>)> {
     let Environment { socket, network: on_network, disk, clock, ledger_gate, machine, relayed } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
-    let options = data_folder::store_options(config);
-    let (writer, log, recovered) = data_folder::open_journal(&dir, me, &genesis, options, disk.clone())?;
-    if gateway && recovered.votes.is_none() {
-        tracing::warn!(
-            "the disk is empty or damaged, so the gateway recovers from its peers (a new chain needs `init`)"
-        );
-    }
-    let incarnations = gateway
-        .then(|| Incarnations::open(TenureFile::in_folder(&dir, disk.clone()), &recovered, key.clone()))
-        .transpose()?;
     let address_book = AddressBook::open(disk.clone(), &dir);
     let names = address_book.names.clone();
     let connect = || {
@@ -114,6 +106,26 @@ fn start(
             .with_gate(me, ledger_gate.clone())
     };
     let ledger = connect();
+    let (starting, started) = watch::channel(());
+    let notices = FolderNotices::new(ledger.clone(), key.clone(), dir.clone(), disk.clone());
+    let notices = tokio::spawn(notices.give(move || started.has_changed().is_ok()));
+    let options = data_folder::store_options(config);
+    let (writer, log, recovered) = match data_folder::open_journal(&dir, me, &genesis, options, disk.clone()) {
+        Err(error) if matches!(error.downcast_ref(), Some(tidewater_store::Error::Io(_))) => {
+            drop(starting);
+            _ = timeout(LAST_NOTICE_WAIT, notices).await;
+            return Err(error);
+        }
+        opened => opened?,
+    };
+    if gateway && recovered.votes.is_none() {
+        tracing::warn!(
+            "the disk is empty or damaged, so the gateway recovers from its peers (a new chain needs `init`)"
+        );
+    }
+    let incarnations = gateway
+        .then(|| Incarnations::open(TenureFile::in_folder(&dir, disk.clone()), &recovered, key.clone()))
+        .transpose()?;
     let claiming = gateway.then(|| (Promises::open(disk.clone(), &dir), connect(), key.clone()));
     let settings = config.settlement.clone();
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
@@ -152,6 +164,8 @@ fn start(
     on_network(core.network());
 
     let (updates, updated) = mpsc::channel(1);
+    let holder = core.clone();
+    settler.speak_for(move |board| holder.holdings(board));
     tokio::spawn(settler.clone().run(log.clone(), updates));
     tokio::spawn(hear_bulletins(core.clone(), settler.clone()));
     tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));

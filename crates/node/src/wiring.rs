@@ -13,7 +13,7 @@ use tidewater_names::Names;
 use tidewater_net::{Entropy, Network, Socket};
 use tidewater_protocol::{Client, Input, Message, RecentIds, Status, Submission, check};
 use tidewater_relay::{Bulletin, Relay};
-use tidewater_rules::{Offence, Recovered, Refusal, Schedule, SecretKey, Segment, Transaction};
+use tidewater_rules::{Board, Holdings, Offence, Recovered, Refusal, Schedule, SecretKey, Segment, Transaction};
 use tidewater_runtime::{Runtime, Source};
 use tidewater_settle::Update;
 use tidewater_store::Notice;
@@ -184,6 +184,12 @@ impl Core {
     pub fn screen(&self, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
         let screen = |driver: &mut Driver| driver.machine().screen(self.shared.clocks.now(), client, transactions);
         self.shared.protocol.inspect(screen).unwrap_or_default()
+    }
+
+    /// See [`tidewater_protocol::Machine::holdings`].
+    pub fn holdings(&self, board: &Board) -> Holdings {
+        let ask = |driver: &mut Driver| driver.machine().holdings(self.shared.clocks.now(), board);
+        self.shared.protocol.inspect(ask).unwrap_or_default()
     }
 
     /// Takes a proof of lying from a client.

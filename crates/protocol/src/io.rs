@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    ArmVote, ArmedSlots, Board, Fragment, FragmentId, GatewayId, Generations, PublicKey, Refusal, Schedule, SecretKey,
-    Segment, SignedBlock, Slot, Transaction,
+    ArmVote, ArmedSlots, Board, Fragment, FragmentId, GatewayId, Generations, Holdings, PublicKey, Refusal, Schedule,
+    SecretKey, Segment, SignedBlock, Slot, Transaction,
 };
 
 use crate::{Checked, Client, Moment, NetEstimate, Output, Placed, Span, Submission};
@@ -160,4 +160,7 @@ pub trait Machine: Send {
     fn gather_period(&self) -> Span;
     /// The votes that armed `slot`, if the node held its opening and the final log has since passed that over.
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote>;
+    /// What it has to show a sign-off that `board` asks about. The driver posts that at each reading, ahead of all else.
+    /// It takes no turn, so no sync, schedule or queue can hold it up.
+    fn holdings(&self, now: Now, board: &Board) -> Holdings;
 }

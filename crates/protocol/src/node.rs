@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Fragment, FragmentId, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule, Slot, Transaction,
+    ArmVote, Board, Fragment, FragmentId, GatewayId, Hash, Holdings, PublicKey, Record, Recovered, Refusal, Schedule,
+    Slot, Transaction,
 };
 use tidewater_safety::Chain;
 use tidewater_saving::BEHIND;
@@ -177,9 +178,7 @@ impl Machine for Node {
             }
             (Input::Board(board), Some(gateway)) => {
                 gateway.stirred |= board.armed.as_ref().is_some_and(|list| self.base.ctx.read_armed_slots(list));
-                if self.base.read_board(board) {
-                    gateway.read_board(&mut self.base);
-                }
+                gateway.read_board(&mut self.base, board);
             }
             (Input::Board(board), None) => self.base.read_board_as_follower(board),
             (Input::DiskStalled(stalled), _) => self.base.ctx.disk_has_stalled = stalled,
@@ -298,6 +297,10 @@ impl Machine for Node {
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
         self.base.chain.dropped_arms(slot)
+    }
+
+    fn holdings(&self, now: Now, board: &Board) -> Holdings {
+        self.base.holdings(now.at, board, self.gateway.as_ref().map(|gateway| &gateway.saving.witness))
     }
 
     fn alive(&self, now: Now) -> Vec<GatewayId> {

@@ -2,13 +2,14 @@
 //!
 //! It carries a takeover past a partition between gateways, and tells a sign-off what it must keep.
 
+mod holdings;
 mod missing;
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use self::missing::Missing;
+pub use self::{holdings::Holdings, missing::Missing};
 use crate::{
     ArmVote, ArmedSlots, Batch, Bench, Certificate, ChainId, Epoch, Fragment, FragmentId, GatewayId, Hash, Invalid,
     MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Notes, Position, PublicKey, Purpose, Schedule, SecretKey, Segment, Signature,
@@ -109,6 +110,11 @@ impl Board {
         self.announced.is_some() || self.ordered.is_some()
     }
 
+    /// Whether any operator has ordered a sign-off.
+    pub fn has_orders(&self) -> bool {
+        self.ordered.is_some() || !self.orders.is_empty()
+    }
+
     /// Whether nodes have to keep reading it.
     pub fn is_in_use(&self) -> bool {
         self.is_open() || !self.sign_offs.is_empty()
@@ -137,16 +143,15 @@ impl Board {
         self.seals.iter().find(|seal| seal.signer == signer && seal.slot == slot)
     }
 
-    /// A node's word that it has the log up to `certificate`, unless the board has that or more from some node.
-    pub fn notice(&self, certificate: &Arc<Certificate>) -> Option<Post> {
+    /// Whether no node has yet said that it has the log up to `certificate`, or more.
+    fn lacks_notice(&self, certificate: &Certificate) -> bool {
         let position = certificate.position();
         let covers = |shown: &Arc<Certificate>| {
             shown.position() >= position
                 && (shown.is_checkpoint() || !certificate.is_checkpoint())
                 && self.noticed.contains(&shown.header.id())
         };
-        let is_news = position > self.finalized && !self.drops(position) && !self.certificates.iter().any(covers);
-        is_news.then(|| Post::Notice(Anchor::Certificate(certificate.clone())))
+        position > self.finalized && !self.drops(position) && !self.certificates.iter().any(covers)
     }
 
     /// The posts that bring what it lacks of a tail, which is given newest first. `anchor` names the newest, so each

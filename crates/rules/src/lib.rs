@@ -48,7 +48,7 @@ mod withdrawal;
 pub use arming::ArmVote;
 pub use bench::{BENCH_RULES, Bench};
 pub use block::{Block, LedgerSigned, LedgerStatement, SignedBlock, SignedEpoch};
-pub use board::{Anchor, Board, EVIDENCE_RULES, Errand, Missing, POST_BYTES, Post, SignOff};
+pub use board::{Anchor, Board, EVIDENCE_RULES, Errand, Holdings, Missing, POST_BYTES, Post, SignOff};
 pub use certificate::{Certificate, Vote, VoteKind};
 pub use crypto::{Batch, ChainId, PublicKey, Purpose, Scheme, SecretKey, Signature, SignatureCheck, Verify};
 pub use duty::{Duty, MAX_WITNESSES, WitnessRule, Witnesses};

@@ -62,6 +62,13 @@ pub struct Unsynced {
     sync: u64,
 }
 
+impl Unsynced {
+    /// Whether the gateway says it again for as long as it matters.
+    pub fn is_repeated(&self) -> bool {
+        !matches!(self.statement, Statement::Wish(_) | Statement::RecordFrom(_))
+    }
+}
+
 pub struct Core {
     pub(crate) key: SecretKey,
     /// Its latest number, if it runs as a gateway and an epoch has named it.
@@ -78,6 +85,8 @@ pub struct Core {
     /// The first slot whose wishes are in `notes` and not yet on their way to the disk.
     pub(crate) unkept_wishes: Option<Slot>,
     pub(crate) disk: Disk,
+    /// Its highest receipt that is on disk, and so may have left.
+    pub(crate) synced_receipt: Option<FragmentId>,
     effects: Vec<Effect>,
     /// The numbers of the last sync that a statement waits for, that was asked for, and that has ended.
     awaited: u64,
@@ -99,6 +108,7 @@ impl Core {
             notes,
             unkept_wishes: None,
             disk,
+            synced_receipt: None,
             effects,
             awaited: 0,
             requested: 0,
@@ -175,7 +185,13 @@ impl Core {
 
     /// Gives `held` back if its sync has yet to end.
     #[expect(clippy::result_large_err, reason = "it is the same statement either way")]
-    pub fn release(&self, held: Unsynced) -> Result<Statement, Unsynced> {
-        if held.sync <= self.synced { Ok(held.statement) } else { Err(held) }
+    pub fn release(&mut self, held: Unsynced) -> Result<Statement, Unsynced> {
+        if held.sync > self.synced {
+            return Err(held);
+        }
+        if let Statement::Vote(Vote { kind: VoteKind::Receipt, fragment, .. }) = held.statement {
+            self.synced_receipt = self.synced_receipt.max(Some(fragment));
+        }
+        Ok(held.statement)
     }
 }

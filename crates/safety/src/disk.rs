@@ -72,6 +72,7 @@ impl Core {
         witnessed: &[FragmentId],
     ) {
         self.disk = Disk::recall(votes, has_ticket, chain, witnessed);
+        self.synced_receipt = witnessed.iter().copied().max();
     }
 
     pub fn disk(&self) -> &Disk {

@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_rules::{
-    Anchor, Basis, Bench, Fragment, FragmentId, Header, MAX_REPORT_HEADERS, Position, Post, Record, Seal, Slot,
-    VoteKind, walk::walk,
+    Basis, Bench, Board, Fragment, FragmentId, Header, Holdings, MAX_REPORT_HEADERS, Position, Post, Record, Seal,
+    Slot, VoteKind, walk::walk,
 };
 
 use crate::{Chain, Core, Loser, Losses, Seen, Statement, Unsynced, Validity, Voter, dropped};
@@ -60,6 +60,7 @@ impl Witness {
             chain.store(core, &id.hash);
             core.store(Record::Witnessed(id));
             self.receipts.insert(slot, id);
+            core.synced_receipt = core.synced_receipt.max(Some(id));
         }
     }
 
@@ -134,20 +135,25 @@ impl Witness {
         Verdict::Receipt { receipt: core.hold(Statement::Vote(core.sign_vote(me, VoteKind::Receipt, id))), is_new }
     }
 
-    /// For the ledger's board: its last receipt, with its fragments and those receipts that it vouches for.
-    pub fn posted_receipts(&self, core: &mut Core, chain: &Chain) -> Option<Unsynced> {
-        let whole = self.receipts.values().next_back().copied().filter(|tip| chain.connected(&tip.hash).is_some());
+    /// Its last synced receipt, and those for the unsaved fragments that it vouches for. They need no further sync.
+    pub fn tail_receipts(&self, core: &Core, chain: &Chain, board: &Board) -> Vec<FragmentId> {
+        let whole = core.synced_receipt.filter(|tip| chain.connected(&tip.hash).is_some());
         // The board keeps one tail for each witness, so one beyond a gap must not displace one that is needed.
-        let is_needed = whole.is_some_and(|tip| tip.position > core.board.finalized);
-        let tip = whole.max(self.recalled.filter(|tip| !is_needed && chain.link(&tip.hash).is_some()))?;
-        let me = core.me.filter(|_| !core.board.drops(tip.position) && core.witnesses(tip.position.slot))?;
+        let is_needed = whole.is_some_and(|tip| tip.position > board.finalized);
+        let tip = whole.max(self.recalled.filter(|tip| !is_needed && chain.link(&tip.hash).is_some()));
+        let Some(tip) = tip.filter(|tip| !board.drops(tip.position)) else { return Vec::new() };
         let below = chain.tail(&tip.hash).skip(1).map(|fragment| fragment.id());
         let is_unsaved = |id: &FragmentId| id.position.slot == tip.position.slot && id.position > chain.held.position();
-        let ids = [tip].into_iter().chain(below.take_while(is_unsaved)).take(MAX_REPORT_HEADERS);
-        let receipts = ids.map(|id| core.sign_vote(me, VoteKind::Receipt, id));
-        let mut posts = core.board.posts(Anchor::Receipts(receipts.collect()), chain.tail(&tip.hash));
-        posts.retain(|post| core.board.is_open() || matches!(post, Post::Notice(_)));
-        (!posts.is_empty()).then(|| core.hold(Statement::Posts(posts)))
+        [tip].into_iter().chain(below.take_while(is_unsaved)).take(MAX_REPORT_HEADERS).collect()
+    }
+
+    /// Brings the ledger's board those receipts with their fragments.
+    pub fn posted_tail(&self, core: &Core, chain: &Chain, board: &Board) -> Option<Vec<Post>> {
+        let holdings = Holdings { receipts: self.tail_receipts(core, chain, board), ..Holdings::default() };
+        let tip = holdings.receipts.first()?;
+        let set = core.schedule.epoch(tip.position.slot).ok()?;
+        let anchor = holdings.signed_receipts(core.schedule.chain(), &core.key, set)?;
+        Some(board.posts(anchor, chain.tail(&tip.hash))).filter(|posts| !posts.is_empty())
     }
 
     fn judge(&self, core: &Core, chain: &mut Chain, seen: &mut Seen, id: &FragmentId) -> Validity {

@@ -153,9 +153,12 @@ impl Context {
     }
 
     pub fn send_when_synced(&mut self, to: Vec<GatewayId>, delivery: Delivery, statement: Unsynced) {
-        // Votes are repeated, so a disk that is stuck for long loses nothing by dropping the oldest.
-        if self.deferred.len() == 4_096 {
-            self.deferred.remove(1);
+        // A disk that is stuck for long loses nothing by dropping what is repeated. The rest each have a record, and the journal
+        // bounds those. The first shows how long the disk has been stuck.
+        if self.deferred.len() >= 4_096
+            && let Some(place) = self.deferred.iter().skip(1).position(|next| next.statement.is_repeated())
+        {
+            self.deferred.remove(1 + place);
         }
         self.deferred.push_back(Deferred { statement, to, delivery, began: self.now });
     }

@@ -9,14 +9,14 @@ use std::{
 
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::Error;
-use tidewater_rules::{Anchor, Board, Errand, Notes, POST_BYTES, Post, Verify};
+use tidewater_rules::{Anchor, Board, Errand, Holdings, Notes, POST_BYTES, Post, Verify, encode};
 use tidewater_store::Disk;
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
 };
 
-use crate::{DISK_WAIT, Settler, Tasks, Update, file::File, scatter};
+use crate::{DISK_WAIT, Settler, Tasks, Update, file::File, notice::give_notice, scatter};
 
 /// When a follower begins to read the board. A running chain makes a checkpoint every second.
 const STALLED_AFTER: Duration = Duration::from_millis(1_500);
@@ -27,7 +27,14 @@ const MAX_ERRANDS: usize = 16;
 /// A notice holds for a minute, and may itself wait on a full line.
 const NOTICE_EVERY: Duration = Duration::from_secs(15);
 
+pub type AskHoldings = Box<dyn Fn(&Board) -> Holdings + Send + Sync>;
+
 impl Settler {
+    /// Sets how it learns what the node has to show a sign-off. That must not block. Only the first call counts.
+    pub fn speak_for(&self, holdings: impl Fn(&Board) -> Holdings + Send + Sync + 'static) {
+        self.0.holdings.get_or_init(|| Box::new(holdings));
+    }
+
     /// As they were last [kept](Errand::Keep).
     pub fn notes(&self) -> Notes {
         self.0.notes_file.read().unwrap_or_default()
@@ -87,12 +94,29 @@ impl Tasks<'_> {
         }
     }
 
-    /// Gives the node's answer.
+    /// Gives notice at once, and then the rest of the node's answer.
     async fn read_board(&self, board: &mut Arc<Board>) -> Result<Vec<Errand>, Error> {
         if let Some(newer) = self.shared.client.board_after(board.version, self.shared.config.gateway).await? {
             *board = Arc::new(newer);
         }
         self.board.send_replace(Some(board.clone()));
+        let (given, mut errands) = tokio::join!(self.give_notice(board), self.ask_node(board));
+        let given = Vec::from_iter(given?.iter().map(encode));
+        for errand in &mut errands {
+            if let Errand::Post(posts) = errand {
+                posts.retain(|post| !(matches!(post, Post::Notice(_)) && given.contains(&encode(post))));
+            }
+        }
+        Ok(errands)
+    }
+
+    async fn give_notice(&self, board: &Board) -> Result<Vec<Post>, Error> {
+        let Some(holdings) = self.shared.holdings.get().filter(|_| board.has_orders()) else { return Ok(Vec::new()) };
+        let (client, key) = (&self.shared.client, &self.shared.config.key);
+        give_notice(client, key, &self.shared.schedule(), board, &holdings(board)).await
+    }
+
+    async fn ask_node(&self, board: &Arc<Board>) -> Vec<Errand> {
         let has_salvaged = self.has_salvaged.load(SeqCst);
         self.send(Update::Board(board.clone())).await;
         sleep(ANSWER_WAIT).await;
@@ -103,7 +127,7 @@ impl Tasks<'_> {
                 posts.retain(|post| !matches!(post, Post::Halt { .. }));
             }
         }
-        Ok(errands)
+        errands
     }
 
     /// Says whether anything has moved.
@@ -120,12 +144,7 @@ impl Tasks<'_> {
     async fn keep_giving_notice(&self, board: &mut Arc<Board>) -> Infallible {
         loop {
             scatter(800..1_600).await;
-            for errand in self.read_board(board).await.unwrap_or_default() {
-                let Errand::Post(posts) = errand else { continue };
-                for notice in posts.into_iter().filter(|post| matches!(post, Post::Notice(_))) {
-                    _ = self.post_on_board(vec![notice]).await;
-                }
-            }
+            _ = self.read_board(board).await;
         }
     }
 

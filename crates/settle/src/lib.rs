@@ -11,6 +11,7 @@ mod file;
 mod follow;
 mod listing;
 mod money;
+mod notice;
 mod post;
 mod repair;
 mod report;
@@ -21,7 +22,7 @@ mod time;
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -40,7 +41,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-pub use crate::bulletins::bulletin_patience;
+pub use crate::{bulletins::bulletin_patience, notice::FolderNotices};
 use crate::{
     epochs::{Epochs, Past},
     file::File,
@@ -157,6 +158,7 @@ struct Shared {
     reports: Reports,
     money: Money,
     errands: Mutex<Vec<Errand>>,
+    holdings: OnceLock<board::AskHoldings>,
     /// The votes of the last [`Errand::List`].
     unlisted: Mutex<Vec<ArmVote>>,
     listing_wanted: Notify,
@@ -286,6 +288,7 @@ impl Settler {
             money: Money::open(file(config.dir.join("totals")), file(config.dir.join("funds"))),
             notes_file: file(config.dir.join("notes")),
             errands: Mutex::default(),
+            holdings: OnceLock::new(),
             unlisted: Mutex::default(),
             listing_wanted: Notify::new(),
             config,

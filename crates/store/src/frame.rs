@@ -123,6 +123,8 @@ impl Item {
 pub struct Frame<'a> {
     pub body: &'a [u8],
     pub end: u32,
+    /// How much of the segment was synced when it was written.
+    pub synced: u32,
 }
 
 impl Frame<'_> {
@@ -186,6 +188,40 @@ impl Reader {
         self.frame_from(folder, name, offset, offset as usize)
     }
 
+    /// Visits each whole frame of a file of `size` bytes with its offset, and each block that cannot be read with `None`.
+    ///
+    /// Each frame states its own offset, so the next whole one can be found after any damage.
+    pub fn scan(
+        &mut self,
+        folder: &Folder,
+        name: Name,
+        size: u64,
+        mut visit: impl FnMut(u32, Option<Frame>),
+    ) -> io::Result<()> {
+        let mut offset = 0;
+        while u64::from(offset) < size.min(u64::from(u32::MAX / 2)) {
+            offset = match readable(self.frame(folder, name, offset).map(Some))? {
+                None => {
+                    visit(offset, None);
+                    (offset + 1).next_multiple_of(BLOCK_BYTES as u32)
+                }
+                Some(None) => self.skip_buffered(offset + 1),
+                Some(Some(frame)) => {
+                    let end = frame.end;
+                    visit(offset, Some(frame));
+                    end
+                }
+            };
+        }
+        Ok(())
+    }
+
+    /// The first offset from `from` on at which a frame may begin, as far as the buffer shows.
+    fn skip_buffered(&self, from: u32) -> u32 {
+        let rest = self.buffer.get(from as usize - self.start..).unwrap_or_default();
+        from + rest.windows(HEAD_BYTES).zip(from..).take_while(|(head, at)| word(head, 2) != *at).count() as u32
+    }
+
     /// The second copy of the frame at `offset`, if that is whole.
     pub fn copy(&mut self, folder: &Folder, name: Name, offset: u32) -> io::Result<Option<&[u8]>> {
         let at = offset as usize + COPY_DISTANCE as usize;
@@ -202,7 +238,7 @@ impl Reader {
         }
         let frame = self.bytes(folder, name, at, length)?;
         let frame = frame.filter(|frame| frame[..4] == name.checksum(&frame[4..]));
-        Ok(frame.map(|frame| Frame { body: &frame[HEAD_BYTES..], end: offset + length as u32 }))
+        Ok(frame.map(|frame| Frame { body: &frame[HEAD_BYTES..], end: offset + length as u32, synced: word(frame, 3) }))
     }
 
     /// Whether a later frame says that the bad one at `bad` was synced. One that cannot be read may.

@@ -12,6 +12,7 @@ mod flush;
 mod folder;
 mod frame;
 mod health;
+mod holdings;
 mod index;
 mod inspect;
 mod intake;

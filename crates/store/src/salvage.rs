@@ -49,11 +49,17 @@ impl Folder {
             outcome => outcome.map(|()| true),
         }
     }
+
+    /// The files with this extension that hold a segment's frames.
+    pub fn files(&self, extension: &str) -> io::Result<Vec<(Name, PathBuf)>> {
+        let paths = self.disk.list(&self.dir)?.into_iter().map(|file| self.dir.join(file));
+        let paths = paths.filter(|path| path.extension() == Some(extension.as_ref()));
+        Ok(paths.filter_map(|path| Some((name_of(&path)?, path))).collect())
+    }
 }
 
 fn name_of(path: &Path) -> Option<Name> {
-    let (number, salt) =
-        path.file_prefix()?.to_str()?.split_once('-').filter(|_| path.extension() == Some("cut".as_ref()))?;
+    let (number, salt) = path.file_prefix()?.to_str()?.split_once('-')?;
     Some(Name { number: number.parse().ok()?, salt: u32::from_str_radix(salt, 16).ok()? })
 }
 
@@ -103,10 +109,8 @@ impl Log {
     /// Reads all files that have been set aside.
     pub fn salvage(&self) -> io::Result<Salvage> {
         let (folder, mut files, mut places) = (self.journal.folder.clone(), BTreeMap::new(), Vec::new());
-        for path in folder.disk.list(&folder.dir)?.into_iter().map(|file| folder.dir.join(file)) {
-            if let Some(name) = name_of(&path) {
-                files.insert(files.len(), scan(&folder, name, path, files.len(), &mut places)?);
-            }
+        for (name, path) in folder.files("cut")? {
+            files.insert(files.len(), scan(&folder, name, path, files.len(), &mut places)?);
         }
         // A segment can end in a torn write that a start has passed over, and a later seal may deny a receipt in there. So once
         // another segment has begun, the receipts count that its first frame repeats.
@@ -129,26 +133,18 @@ impl Log {
     }
 }
 
-/// Each frame states its own offset, so the next whole one can be found after any damage.
 fn scan(folder: &Folder, name: Name, path: PathBuf, number: usize, places: &mut Vec<Place>) -> io::Result<CutFile> {
     let file = folder.disk.open(&path, Mode::Read)?;
-    let (mut reader, mut offset, size) = (Reader::of(name, file.clone()), 0, file.size()?);
+    let (mut reader, size) = (Reader::of(name, file.clone()), file.size()?);
     let mut cut = CutFile { path, name, file, has_frames: false, unread_below: 0, freed_below: 0 };
-    while u64::from(offset) < size.min(u64::from(u32::MAX / 2)) {
-        offset = match readable(reader.frame(folder, name, offset).map(Some))? {
-            None => {
-                cut.unread_below = u32::MAX;
-                (offset + 1).next_multiple_of(BLOCK_BYTES as u32)
-            }
-            Some(None) => offset + 1,
-            Some(Some(frame)) => {
-                (cut.has_frames, cut.unread_below) = (true, cut.unread_below.min(offset));
-                let found = frame.item().into_iter().flat_map(contents);
-                places.extend(found.map(|(position, kind)| Place { position, kind, file: number, offset }));
-                frame.end
-            }
-        };
-    }
+    reader.scan(folder, name, size, |offset, frame| match frame {
+        None => cut.unread_below = u32::MAX,
+        Some(frame) => {
+            (cut.has_frames, cut.unread_below) = (true, cut.unread_below.min(offset));
+            let found = frame.item().into_iter().flat_map(contents);
+            places.extend(found.map(|(position, kind)| Place { position, kind, file: number, offset }));
+        }
+    })?;
     Ok(cut)
 }
 

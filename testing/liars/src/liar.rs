@@ -4,7 +4,7 @@ use fastrand::Rng;
 use tidewater_protocol::{
     Client, Config, Input, LedgerWord, Machine, Message, Moment, Node, Now, Output, PooledBatch, Span, Status, check,
 };
-use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
+use tidewater_rules::{ArmVote, Board, GatewayId, Holdings, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
 use crate::{
     Deed, Lie, appeals::FalseAppeals, hub::Hub, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance,
@@ -193,5 +193,9 @@ impl Machine for Liar {
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
         self.node.dropped_arms(slot)
+    }
+
+    fn holdings(&self, now: Now, board: &Board) -> Holdings {
+        self.node.holdings(now, board)
     }
 }

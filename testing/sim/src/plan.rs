@@ -102,6 +102,8 @@ pub enum Action {
     SlowDisk,
     /// No sync completes.
     FullDisk,
+    /// The ledger's new epochs do not reach it, as while it fetches the many that it has missed.
+    LateEpochs,
     /// Its wall clock is this many seconds ahead.
     ClockJump(i32),
     /// A user gives it a transaction whose expiry is the slot before the running one.

@@ -4,6 +4,7 @@ use tidewater_protocol::{Client, Input, Machine, Message, Ticket};
 use tidewater_rules::{Hash, Predecessor, Slot, Transaction};
 
 use crate::{
+    Action,
     letter::Letter,
     oracle::Submission,
     world::{Happening, ROUND, SECOND, World},
@@ -134,7 +135,8 @@ impl World<'_> {
         published.until(self.ledger.schedule.end_slot()).for_each(|slot| self.meet_resize(slot));
         for index in 0..self.hosts.len() {
             let (rules, host, schedule) = (self.rules_of(index), &mut self.hosts[index], &self.ledger.schedule);
-            if host.is_online() && host.schedule.end_slot() < schedule.end_slot() && self.rng.bool() {
+            let fetches = host.is_online() && !host.has(Action::LateEpochs);
+            if fetches && host.schedule.end_slot() < schedule.end_slot() && self.rng.bool() {
                 host.schedule = schedule.clone().knowing(rules);
                 self.happen(Happening::Schedule(index));
             }

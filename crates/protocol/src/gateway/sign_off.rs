@@ -1,25 +1,30 @@
 //! A gateway's part on the ledger's board: it seals there when its peers cannot hear it, and obeys a sign-off.
 
-use tidewater_rules::{FragmentId, Slot};
+use std::sync::Arc;
+
+use tidewater_rules::{Board, Errand, FragmentId, Slot};
 use tidewater_safety::Agreed;
 
 use super::{Gateway, Standing};
-use crate::{Event, context::Context, node::Base, recovery::stall};
+use crate::{Event, Output, context::Context, node::Base, recovery::stall};
 use tidewater_saving::BEHIND;
 
 impl Gateway {
-    pub fn read_board(&mut self, base: &mut Base) {
+    pub fn read_board(&mut self, base: &mut Base, board: Arc<Board>) {
+        if !base.read_board(&board) {
+            // Bringing what it has binds it to nothing, and so needs none of the epochs that it has missed.
+            if board.ordered.is_some() && board.version >= base.ctx.board.version {
+                self.bring_log(base, &board);
+            }
+            return;
+        }
         self.obey_board(base);
-        let board = base.ctx.board.clone();
         // Its peers fetch from it what they need for an ordinary takeover.
-        if board.ordered.is_some() || (board.is_open() && !self.hears_quorum) {
-            let has_log = base.post_log();
-            let receipts = self.saving.witness.posted_receipts(&mut base.ctx, &base.chain);
-            let halt = if has_log { base.ctx.halt() } else { None };
-            receipts.into_iter().chain(halt).for_each(|posts| base.ctx.when_synced(posts));
-        } else if base.is_asked_for_evidence(&board) {
-            let receipts = self.saving.witness.posted_receipts(&mut base.ctx, &base.chain);
-            receipts.into_iter().for_each(|posts| base.ctx.when_synced(posts));
+        if (board.ordered.is_some() || (board.is_open() && !self.hears_quorum))
+            && self.bring_log(base, &board)
+            && let Some(halt) = base.ctx.halt()
+        {
+            base.ctx.when_synced(halt);
         }
         let Standing::Voting(voter) = &self.standing else { return };
         let (running, sealed) = (base.chain.running(), voter.votes().sealed);
@@ -36,6 +41,14 @@ impl Gateway {
                 ctx.when_synced(seal);
             }
         }
+    }
+
+    /// Posts its log and its unsaved tail. Says whether the board has the log already.
+    fn bring_log(&self, base: &mut Base, board: &Board) -> bool {
+        let has_log = base.post_log(board);
+        let tail = self.saving.witness.posted_tail(&base.ctx, &base.chain, board);
+        base.ctx.outputs().extend(tail.map(|posts| Output::Errand(Errand::Post(posts))));
+        has_log
     }
 
     /// Takes back receipts that a start has cut off the journal, so that a sign-off hears of them.

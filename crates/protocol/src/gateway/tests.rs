@@ -84,8 +84,9 @@ impl Rig {
     }
 
     fn read(&mut self, board: Board) {
-        assert!(self.base.read_board(Arc::new(board)));
-        self.gateway.read_board(&mut self.base);
+        let board = Arc::new(board);
+        self.gateway.read_board(&mut self.base, board.clone());
+        assert!(Arc::ptr_eq(&self.base.ctx.board, &board));
     }
 
     /// The ledger signs off the slots up to `slot`, and keeps the log as this gateway has it.
@@ -110,6 +111,23 @@ impl Rig {
     fn hear(&mut self, from: GatewayId, message: Message) {
         self.gateway.receive(&mut self.base, &key(from).public(), message);
     }
+}
+
+/// Nothing asks for these again, so a gateway that lost one would never show its wish, or have the ledger note its folder.
+#[test]
+fn a_disk_that_is_stuck_for_long_drops_no_statement_that_is_made_only_once() {
+    let mut rig = Rig::voting();
+    let (voter, Base { ctx, .. }) = rig.voter();
+    let slot = Slot(1);
+    voter.wish(ctx, slot);
+    voter.arm(ctx, agreed(ctx, slot), None);
+    for _ in 0..5_000 {
+        let vote = voter.arm_vote(ctx).unwrap();
+        ctx.when_synced(vote);
+    }
+    assert_eq!(ctx.saving.deferred.len(), 4_096);
+    ctx.synced(u64::MAX);
+    assert_eq!((ctx.synced_wish, ctx.synced_record_from), (slot, Some(Slot(0))));
 }
 
 /// If it waited, nothing would ever save it again, and it would end up refused as expired.

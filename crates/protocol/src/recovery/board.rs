@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use tidewater_rules::{Anchor, Board, Errand, Post};
+use tidewater_rules::{Anchor, Board, Errand, Holdings, Post};
+use tidewater_safety::Witness;
 
-use crate::{Output, node::Base};
+use crate::{Moment, Output, node::Base};
 use tidewater_saving::BEHIND;
 
 impl Base {
@@ -19,33 +20,30 @@ impl Base {
         true
     }
 
-    pub(crate) fn is_asked_for_evidence(&self, board: &Board) -> bool {
+    /// See [`crate::Machine::holdings`].
+    pub(crate) fn holdings(&self, now: Moment, board: &Board, witness: Option<&Witness>) -> Holdings {
+        let Base { ctx, chain, .. } = self;
         // A single operator must not have every node of a running chain write to the ledger.
-        board.ordered.is_some() || (!board.orders.is_empty() && self.ctx.since(self.chain.progress_at) > BEHIND)
-    }
-
-    /// Tells a sign-off how far its log goes. That is small on any line, and binds the node to nothing.
-    fn show_evidence(&mut self, board: &Board) {
-        if self.is_asked_for_evidence(board) {
-            let Base { ctx, chain, .. } = self;
-            let notices =
-                Vec::from_iter([chain.held(), chain.checkpoint()].into_iter().filter_map(|end| board.notice(end)));
-            ctx.outputs().extend((!notices.is_empty()).then_some(Output::Errand(Errand::Post(notices))));
+        if board.ordered.is_none() && (board.orders.is_empty() || now.since(chain.progress_at) <= BEHIND) {
+            return Holdings::default();
+        }
+        Holdings {
+            certificates: vec![chain.held().clone(), chain.checkpoint().clone()],
+            heard: (chain.best().position() > chain.held().position()).then(|| chain.best().clone()),
+            receipts: witness.map(|witness| witness.tail_receipts(ctx, chain, board)).unwrap_or_default(),
         }
     }
 
     /// It only brings what it has, and needs no new epoch for that. It gets the rest from its peers, once the log goes on.
     pub(crate) fn read_board_as_follower(&mut self, board: Arc<Board>) {
-        self.show_evidence(&board);
         if self.take_board(&board) && board.ordered.is_some() {
-            self.post_log();
+            self.post_log(&board);
         }
     }
 
     /// For a gateway. Says whether the board is one to act on, which it is not while it is ahead of the gateway's schedule.
-    pub(crate) fn read_board(&mut self, board: Arc<Board>) -> bool {
-        self.show_evidence(&board);
-        if board.end_slot > self.ctx.schedule.end_slot() || !self.take_board(&board) {
+    pub(crate) fn read_board(&mut self, board: &Arc<Board>) -> bool {
+        if board.end_slot > self.ctx.schedule.end_slot() || !self.take_board(board) {
             return false;
         }
         let Base { ctx, chain, .. } = self;
@@ -60,14 +58,14 @@ impl Base {
     /// Posts the log above its checkpoint, and a certificate whose fragments others may have. Its driver posts the final log.
     ///
     /// Says whether the board has all of that already.
-    pub(crate) fn post_log(&mut self) -> bool {
+    pub(crate) fn post_log(&mut self, board: &Board) -> bool {
         let Base { ctx, chain, .. } = self;
-        let mut has_all = chain.root().position <= ctx.board.finalized || ctx.board.drops(chain.root().position);
+        let mut has_all = chain.root().position <= board.finalized || board.drops(chain.root().position);
         let best = Some(chain.best()).filter(|best| best.position() > chain.held().position());
         for certificate in [chain.held()].into_iter().chain(best) {
-            if certificate.position() > chain.root().position && !ctx.board.drops(certificate.position()) {
+            if certificate.position() > chain.root().position && !board.drops(certificate.position()) {
                 let mut posts =
-                    ctx.board.posts(Anchor::Certificate(certificate.clone()), chain.tail(&certificate.header.hash()));
+                    board.posts(Anchor::Certificate(certificate.clone()), chain.tail(&certificate.header.hash()));
                 // Above what it holds there is a gap, and the ledger would wait a minute for what may be on no disk.
                 let is_whole = certificate.position() == chain.held().position();
                 posts.retain(|post| is_whole || !matches!(post, Post::Notice(_)));

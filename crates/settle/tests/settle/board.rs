@@ -3,7 +3,8 @@
 use std::sync::atomic::AtomicBool;
 
 use tidewater_inbox::{Request, StallRequest};
-use tidewater_rules::{Anchor, Errand, Post};
+use tidewater_rules::{Anchor, Board, Errand, Fragment, Holdings, Post};
+use tidewater_settle::FolderNotices;
 
 use super::*;
 
@@ -51,20 +52,74 @@ async fn a_node_reads_the_board_and_gives_notice_while_an_upload_is_under_way() 
     let follower = node_with(&cluster, 20, |dir| settler_on(client, 20, dir, Settings::default(), Arc::new(OsDisk)));
     let Segment { fragments, certificates } = cluster.chain.extend(Slot(1), vec![cluster.chain.entries(1, 50_000)]);
     let anchor = Anchor::Certificate(certificates[0].clone());
-    follower.settler.run_errand(Errand::Post(vec![Post::Tail { anchor: anchor.clone(), fragments }]));
+    follower.settler.speak_for(move |_| Holdings { certificates: certificates.clone(), ..Holdings::default() });
+    follower.settler.run_errand(Errand::Post(vec![Post::Tail { anchor, fragments }]));
     until(|| line.0.load(Relaxed)).await;
 
     let order = StallRequest::sign_off(&cluster.genesis.chain(), &key(0), Slot(1), 0);
     cluster.client.submit(&Request::Stall(order)).await.unwrap();
     let readings = follower.seen.lock().boards;
     until(|| follower.seen.lock().boards > readings).await;
+    until_noticed(&cluster).await;
+}
+
+async fn until_noticed(cluster: &Cluster) -> Board {
     within(async {
-        while !cluster.client.board().await.is_ok_and(|board| !board.noticed.is_empty()) {
-            follower.settler.run_errand(Errand::Post(vec![Post::Notice(anchor.clone())]));
-            pause().await;
+        loop {
+            match cluster.client.board().await {
+                Ok(board) if !board.noticed.is_empty() => return board,
+                _ => pause().await,
+            }
         }
     })
-    .await;
+    .await
+}
+
+/// A chain whose operator 0 has ordered a sign-off of a slot beyond the genesis's epoch, and a witness of that slot with its tail.
+async fn ordered_in_a_later_epoch() -> (Cluster, u32, Arc<Fragment>) {
+    let mut cluster = Cluster::plan(1, 400, |_| {}).started().await;
+    let epoch = cluster.epoch(1).await.value.clone();
+    let slot = epoch.first_slot;
+    cluster.chain.schedule.insert(epoch);
+    let order = Request::Stall(StallRequest::sign_off(&cluster.genesis.chain(), &key(0), slot, 0));
+    cluster.client.submit(&order).await.unwrap();
+    let (witness, tail) = (cluster.chain.schedule.duty(slot).unwrap().witnesses[0], cluster.chain.small(slot));
+    (cluster, witness, tail.fragments[0].clone())
+}
+
+/// Its node takes no update at all, and so learns no epoch.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notice_waits_for_no_turn_of_the_node() {
+    let (cluster, witness, tail) = ordered_in_a_later_epoch().await;
+    let (dir, owner) =
+        (folder(&cluster, witness), Owner { chain: cluster.genesis.chain(), key: key(witness).public() });
+    let (_writer, log, _) = Store::open(&dir, &owner, Options::default(), Arc::new(OsDisk)).unwrap();
+    let (settler, (sender, _updates)) = (settler(&cluster, witness, &dir, Settings::default()), mpsc::channel(1));
+    sender.try_send(Update::Posted(Vec::new())).unwrap();
+    let (id, mut tasks) = (tail.id(), JoinSet::new());
+    settler.speak_for(move |_| Holdings { receipts: vec![id], ..Holdings::default() });
+    tasks.spawn(settler.run(log, sender));
+    assert_eq!(until_noticed(&cluster).await.noticed, [id].into());
+}
+
+/// The folder has no epochs either.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_on_which_no_node_can_start_gives_notice() {
+    let (cluster, witness, tail) = ordered_in_a_later_epoch().await;
+    let (dir, owner) =
+        (folder(&cluster, witness), Owner { chain: cluster.genesis.chain(), key: key(witness).public() });
+    let (writer, ..) = Store::open(&dir, &owner, Options::default(), Arc::new(OsDisk)).unwrap();
+    [Record::Fragment(tail.clone()), Record::Witnessed(tail.id())].into_iter().for_each(|record| writer.append(record));
+    drop(writer);
+    let disk = tidewater_faultdisk::FaultDisk::new();
+    disk.set_failing_syncs(true);
+    assert!(Store::open(&dir, &owner, Options::default(), disk.clone()).is_err());
+    let notices = FolderNotices::new(cluster.client.clone(), key(witness), dir, disk);
+    let board = tokio::select! {
+        () = notices.give(|| true) => unreachable!("the start has not ended"),
+        board = until_noticed(&cluster) => board,
+    };
+    assert_eq!(Vec::from_iter(board.receipts.iter().map(|vote| (vote.signer, vote.fragment))), [(witness, tail.id())]);
 }
 
 /// A gateway has two batches behind a damaged one. The ledger, which it reaches late, has passed the first on another branch.

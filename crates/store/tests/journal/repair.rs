@@ -138,6 +138,51 @@ fn a_receipt_behind_the_damage_is_salvaged_also_from_an_earlier_run() {
     }
 }
 
+/// The fragments of the highest certificates in a folder, and the node's own receipts above those.
+fn holdings(dir: &TempDir, owner: &tidewater_store::Owner) -> (Vec<FragmentId>, Vec<FragmentId>) {
+    let disk = tidewater_faultdisk::FaultDisk::new();
+    disk.set_failing_syncs(true);
+    let found = Store::holdings(dir.path(), owner, disk).unwrap();
+    (found.certificates.iter().map(|certificate| certificate.header.id()).collect(), found.receipts)
+}
+
+#[test]
+fn a_folder_shows_its_end_without_a_start_however_often_it_was_restarted_or_cut() {
+    let (dir, rig, mut model) = unsettled();
+    let tail = witness_one_more(&rig, &mut model);
+    drop(rig);
+    let shows_all = |dir: &TempDir| {
+        let (certified, receipts) = holdings(dir, &owner());
+        assert_eq!((certified.iter().max(), receipts), (Some(&model.log[59].id()), vec![tail.id()]));
+    };
+    for harms in [false, false, true, false] {
+        shows_all(&dir);
+        if harms {
+            harm(&dir, &model.log[47], 100);
+            shows_all(&dir);
+        }
+        drop(Rig::open(dir.path(), &uncached()));
+    }
+    assert!(Store::has_cut_files(dir.path(), Arc::new(OsDisk)).unwrap());
+    let stranger = tidewater_store::Owner { key: tidewater_rules::SecretKey::from_seed([2; 32]).public(), ..owner() };
+    assert_eq!(holdings(&dir, &stranger), (Vec::new(), Vec::new()));
+}
+
+/// A power cut could take it back, and the gateway's seal would then deny it.
+#[test]
+fn a_folder_shows_no_receipt_that_is_written_and_not_synced() {
+    let (dir, rig, mut model) = unsettled();
+    let tail = witness_one_more(&rig, &mut model);
+    drop(rig);
+    assert_eq!(holdings(&dir, &owner()).1, [tail.id()]);
+    // As a kill leaves it between the write and the sync.
+    let record = encode(&Record::Witnessed(tail.id()));
+    let path = files(&dir, "log").into_iter().max().unwrap();
+    let at = fs::read(&path).unwrap().windows(record.len()).position(|bytes| bytes == record).unwrap();
+    fs::OpenOptions::new().write(true).open(path).unwrap().set_len((at + record.len()) as u64).unwrap();
+    assert_eq!(holdings(&dir, &owner()).1, []);
+}
+
 #[test]
 fn what_was_cut_off_gives_back_its_room_as_the_journal_syncs_it_again() {
     let (dir, rig, mut model, mut rng) = filled(&Options::default(), 0);

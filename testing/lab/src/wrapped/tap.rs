@@ -8,7 +8,9 @@ use tidewater_liars::{Deed, Liar, Lie};
 use tidewater_net::{Class, Network};
 use tidewater_node::Role;
 use tidewater_protocol::{Client, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status};
-use tidewater_rules::{ArmVote, GatewayId, Offence, Refusal, Signature, SignedHeader, Slot, Transaction};
+use tidewater_rules::{
+    ArmVote, Board, GatewayId, Holdings, Offence, Refusal, Signature, SignedHeader, Slot, Transaction,
+};
 use tokio::sync::watch;
 
 use super::{Peer, Switches};
@@ -184,5 +186,9 @@ impl Machine for Tap {
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
         self.node.dropped_arms(slot)
+    }
+
+    fn holdings(&self, now: Now, board: &Board) -> Holdings {
+        self.node.holdings(now, board)
     }
 }

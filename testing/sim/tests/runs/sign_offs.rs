@@ -201,6 +201,24 @@ fn a_sign_off_keeps_the_tail_on_a_copied_folder() {
     assert_keeps_tails(&each_seed(2, |seed| last_holder(seed).with(2_000, Holders(1), Copy, Some(100))));
 }
 
+/// It has synced its receipt, and no sync ends after that until long after the sign-off.
+#[test]
+fn a_sign_off_keeps_the_tail_of_a_holder_whose_disk_fails() {
+    let failing = |seed| Plan { heal_ms: 17_000, ..last_holder(seed) }.with(1_500, Holders(1), FullDisk, Some(15_000));
+    assert_keeps_tails(&each_seed(3, failing));
+    assert_keeps_tails(&each_seed(3, |seed| failing(seed).with(1_600, Holders(1), PowerLoss, Some(4_000))));
+}
+
+/// It was down while the ledger published many epochs, and has none of them when it is back.
+#[test]
+fn a_sign_off_keeps_the_tail_of_a_holder_that_lacks_the_newest_epochs() {
+    assert_keeps_tails(&each_seed(3, |seed| {
+        Plan { heal_ms: 17_000, epoch_slots: 1, lookahead_slots: 12, ..last_holder(seed) }
+            .with(1_100, Holders(1), LateEpochs, Some(15_000))
+            .with(1_200, Holders(1), PowerLoss, Some(4_500))
+    }));
+}
+
 /// The emptied witnesses are back, so takeovers are tried in vain until the sign-off. The last holder's disk hangs until 2 s after it.
 #[test]
 fn attempts_that_failed_before_a_sign_off_do_not_use_up_the_wait_for_its_last_holder() {

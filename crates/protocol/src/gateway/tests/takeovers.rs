@@ -583,13 +583,34 @@ fn a_witness_gives_notice_of_its_tail_before_a_quorum_has_ordered_anything() {
         let mut rig = Rig::rejoining();
         let (tail, _) = rig.saved(&rig.base.chain.held().header, &[]);
         rig.base.chain.insert(&mut rig.base.ctx, tail.clone(), true);
-        rig.gateway.saving.witness = tidewater_safety::Witness::new(vec![tail.id()]);
+        rig.base.ctx.recall_disk(&mut None, false, &rig.base.chain, &[tail.id()]);
         rig.base.ctx.now += 2_000 * MS;
         rig.read(board.clone());
-        rig.base.ctx.synced(u64::MAX);
+        let Base { ctx, .. } = &rig.base;
+        let holdings = rig.base.holdings(ctx.now, &board, Some(&rig.gateway.saving.witness));
+        let notices = holdings.notices(&board, ctx.schedule.chain(), &key(rig.me), ctx.schedule.epoch(Slot(1)).ok());
         let posts = |output| if let Output::Errand(Errand::Post(posts)) = output { posts } else { Vec::new() };
-        let posts = Vec::from_iter(rig.base.ctx.outputs().drain(..).flat_map(posts));
+        let posts = Vec::from_iter(notices.into_iter().chain(rig.base.ctx.outputs().drain(..).flat_map(posts)));
         assert!(matches!(posts.first(), Some(Post::Notice(Anchor::Receipts(_)))), "{posts:?}");
         assert_eq!(posts.len(), if board.is_open() { 2 } else { 1 });
     }
+}
+
+/// A power cut could take the receipt back, and its seal would then deny it.
+#[test]
+fn a_witness_shows_a_sign_off_no_receipt_before_its_sync_and_needs_none_after() {
+    let (mut rig, board) = (Rig::voting(), Board { ordered: Some(Slot(1)), ..Board::default() });
+    let (first, receipts) = rig.saved(&rig.base.chain.held().header, &[]);
+    let (tail, _) = rig.saved(first.header(), &[]);
+    let (Standing::Voting(voter), Base { ctx, chain, .. }) = (&rig.gateway.standing, &mut rig.base) else { panic!() };
+    [first, tail.clone()].into_iter().for_each(|fragment| chain.insert(ctx, fragment, false));
+    chain.certify(ctx, receipts);
+    let Saving { witness, seen, .. } = &mut rig.gateway.saving;
+    let tidewater_safety::Verdict::Receipt { receipt, .. } = witness.witness(ctx, chain, seen, voter, tail.id()) else {
+        panic!("it gives no receipt")
+    };
+    ctx.when_synced(receipt);
+    assert_eq!(witness.tail_receipts(ctx, chain, &board), []);
+    ctx.synced(u64::MAX);
+    assert_eq!(witness.tail_receipts(ctx, chain, &board), [tail.id()]);
 }
