@@ -590,7 +590,9 @@ fn a_witness_gives_notice_of_its_tail_before_a_quorum_has_ordered_anything() {
         let holdings = rig.base.holdings(ctx.now, &board, Some(&rig.gateway.saving.witness));
         let notices = holdings.notices(&board, ctx.schedule.chain(), &key(rig.me), ctx.schedule.epoch(Slot(1)).ok());
         let posts = |output| if let Output::Errand(Errand::Post(posts)) = output { posts } else { Vec::new() };
-        let posts = Vec::from_iter(notices.into_iter().chain(rig.base.ctx.outputs().drain(..).flat_map(posts)));
+        let mut posts = Vec::from_iter(notices.into_iter().chain(rig.base.ctx.outputs().drain(..).flat_map(posts)));
+        // The driver sends a notice once, though the upload begins with it too.
+        posts.dedup_by_key(|post| tidewater_rules::encode(post));
         assert!(matches!(posts.first(), Some(Post::Notice(Anchor::Receipts(_)))), "{posts:?}");
         assert_eq!(posts.len(), if board.is_open() { 2 } else { 1 });
     }
