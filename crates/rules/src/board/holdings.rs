@@ -23,11 +23,11 @@ impl Holdings {
         is_news.then_some(tip.position.slot)
     }
 
-    /// Signs the receipts. `set` is that of their slot, since a key can have had another number there than it has now.
+    /// Signs the receipts, if there are any. `set` is that of their slot, since a key can have had another number there than it has now.
     pub fn signed_receipts(&self, chain: &ChainId, key: &SecretKey, set: &Epoch) -> Option<Anchor> {
         let signer = set.members.iter().find(|member| member.key == key.public())?.id;
         let sign = |id: &FragmentId| Vote::sign(chain, key, signer, VoteKind::Receipt, *id);
-        Some(Anchor::Receipts(self.receipts.iter().map(sign).collect()))
+        (!self.receipts.is_empty()).then(|| Anchor::Receipts(self.receipts.iter().map(sign).collect()))
     }
 
     /// The small posts that tell `board` what it has yet to hear of. `set` is that of the [`Holdings::unnoticed_slot`].

@@ -594,7 +594,7 @@ fn a_witness_gives_notice_of_its_tail_before_a_quorum_has_ordered_anything() {
         // The driver sends a notice once, though the upload begins with it too.
         posts.dedup_by_key(|post| tidewater_rules::encode(post));
         assert!(matches!(posts.first(), Some(Post::Notice(Anchor::Receipts(_)))), "{posts:?}");
-        assert_eq!(posts.len(), if board.is_open() { 2 } else { 1 });
+        assert_eq!(posts.len(), if board.is_open() { 2 } else { 1 }, "{posts:?}");
     }
 }
 
