@@ -20,20 +20,38 @@ export function held({ side, price, quantity }: Pick<Order, "side" | "price" | "
 export class Exchange {
   readonly journal: Change[] = [];
   /** What each account is free to spend. Open orders hold the rest. */
-  readonly balances = { TIDE: new Table<Amount>(this.journal), USD: new Table<Amount>(this.journal) };
-  readonly book = new Book(this.journal);
+  readonly balances: Record<Asset, Table<Amount>>;
+  readonly book: Book;
   /** Each asset's supply, `orders`, `trades`, `withdrawals` and `timeMs`. */
-  readonly totals = new Table<Amount>(this.journal);
-  readonly hashed: Table<unknown>[] = [this.balances.TIDE, this.balances.USD, this.book, this.totals];
+  readonly totals: Table<Amount>;
+  readonly hashed: Table<unknown>[];
   /** Deposits that wait for rules under which the supply has room for them. */
-  readonly owed = new Table<Amount>(this.journal);
+  readonly owed: Table<Amount>;
   /** The version of the running block's `rules`. */
-  readonly #terms = new Table<number>(this.journal);
+  readonly #terms: Table<number>;
   /** By number. Only TIDE can leave, since USD was never deposited and would be paid with other people's money. */
-  readonly #withdrawals = new Table<{ to: string; amount: number }>(this.journal);
-  readonly tables: Table<unknown>[] = [...this.hashed, this.owed, this.#terms, this.#withdrawals];
+  readonly #withdrawals: Table<{ to: string; amount: number }>;
+  readonly tables: Table<unknown>[];
 
-  constructor(readonly issuer: string) {}
+  constructor(
+    readonly issuer: string,
+    base?: Exchange,
+  ) {
+    const over = <V>(table: Table<V> | undefined) => new Table(this.journal, table);
+    this.balances = { TIDE: over(base?.balances.TIDE), USD: over(base?.balances.USD) };
+    this.book = new Book(this.journal, base?.book);
+    this.totals = over(base?.totals);
+    this.owed = over(base?.owed);
+    this.#terms = over(base && base.#terms);
+    this.#withdrawals = over(base && base.#withdrawals);
+    this.hashed = [this.balances.TIDE, this.balances.USD, this.book, this.totals];
+    this.tables = [...this.hashed, this.owed, this.#terms, this.#withdrawals];
+  }
+
+  /** A copy to try commands on, which costs only what they change. It is void once this exchange changes. */
+  overlay(): Exchange {
+    return new Exchange(this.issuer, this);
+  }
 
   balance(owner: string, asset: Asset): Amount {
     return this.balances[asset].get(owner) ?? 0;

@@ -2,7 +2,6 @@
 
 import { type Command, parseCommand } from "./command.js";
 import type { Exchange } from "./exchange.js";
-import { undo } from "./journal.js";
 
 const MAX_ADMITTED = 50_000;
 const MAX_EXECUTED = 250_000;
@@ -80,29 +79,26 @@ export class Judge {
   #objection({ sender, after, command }: Step): string | undefined {
     const [objection, predecessor] = [this.exchange.objection(sender, command), this.#admitted.get(after)];
     if (!objection || !command || !predecessor) return objection;
-    const { journal } = this.exchange;
-    const { length } = journal;
-    try {
-      if (this.#rehearse(predecessor)) return this.exchange.objection(sender, command);
-      // It cannot tell, so it goes by the sender's last command.
-      return predecessor.sender === sender ? undefined : objection;
-    } finally {
-      undo(journal, length);
-    }
+    const rehearsed = this.#rehearse(predecessor);
+    if (rehearsed) return rehearsed.objection(sender, command);
+    // It cannot tell, so it goes by the sender's last command.
+    return predecessor.sender === sender ? undefined : objection;
   }
 
-  /** Runs `last` behind those of its ancestors that have not run. False if that takes too many steps. */
-  #rehearse(last: Step): boolean {
-    const [ancestors, { journal }] = [new Array<Step>(), this.exchange];
+  /** An overlay on which `last` has run, behind those of its ancestors that had not. None if that takes too many steps. */
+  #rehearse(last: Step): Exchange | undefined {
+    const ancestors = new Array<Step>();
     for (let step: Step | undefined = last; step; step = this.#admitted.get(step.after)) {
-      if (--this.#stepsLeft < 0) return false;
+      if (--this.#stepsLeft < 0) return undefined;
       ancestors.push(step);
     }
-    return ancestors.reverse().every(({ id, sender, command }) => {
-      const before = journal.length;
-      this.exchange.execute(id, sender, command);
-      this.#stepsLeft -= journal.length - before;
-      return this.#stepsLeft >= 0;
-    });
+    const overlay = this.exchange.overlay();
+    for (const { id, sender, command } of ancestors.reverse()) {
+      // An order that is open has run, even if that was too long ago to be remembered.
+      if (!overlay.book.get(id)) overlay.execute(id, sender, command);
+      this.#stepsLeft -= overlay.journal.splice(0).length;
+      if (this.#stepsLeft < 0) return undefined;
+    }
+    return overlay;
   }
 }

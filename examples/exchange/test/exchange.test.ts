@@ -4,7 +4,8 @@ import { test } from "node:test";
 import type { FeedEvent } from "@tidewater/client";
 import { seeded } from "@tidewater/testing";
 
-import { held } from "../src/exchange.js";
+import { parseCommand } from "../src/command.js";
+import { type Exchange, held } from "../src/exchange.js";
 import { Judge } from "../src/judge.js";
 import { Lag } from "../src/lag.js";
 import { isComplete, Replica, type Snapshot } from "../src/replica.js";
@@ -135,6 +136,48 @@ test("admission takes what a predecessor will fund, and leaves the state as it w
   judge.noteUndone(2);
   const afterRewind = judge.verdicts([shown(13, 5, pay(300)), shown(14, 5, pay(301))]);
   assert.deepEqual(afterRewind, [true, "too little USD"], "what a rewind has taken back will run again");
+});
+
+test("a rehearsal of an order that has run already leaves the book alone", () => {
+  const bid = (price: number, quantity = 1) => ({ op: "buy", price, quantity });
+  const steps: Step[] = [
+    [ann, bid(100)],
+    [bob, bid(100)],
+  ];
+  const [bench, plain] = [new Bench(...steps), new Bench(...steps)];
+  const [judge, free] = [new Judge(bench.replica.exchange), Number(bench.funds(ann)[1])];
+  const shown = (id: number, after: number | undefined, command: object) => ({
+    id: hash(id),
+    after: after === undefined ? undefined : hash(after),
+    sender: ann,
+    payload: bytes(command).toString("hex"),
+  });
+  assert.deepEqual(judge.verdicts([shown(4, undefined, bid(100)), shown(9, 4, bid(1, free + 1))]), [
+    true,
+    "too little USD",
+  ]);
+  assert.deepEqual(contents(bench.replica), contents(plain.replica));
+});
+
+test("a rehearsal gives what running would, and changes nothing", () => {
+  const ids = Array.from({ length: 2000 }, (_, index) => hash(index));
+  const [bench, next, owners] = [new Bench(), traffic(2, [ann, bob], ids), [ann, bob]];
+  const { exchange } = bench.replica;
+  const view = (of: Exchange) => [
+    owners.map((owner) => [of.balance(owner, "TIDE"), of.balance(owner, "USD")]),
+    [of.book.best("buy"), of.book.best("sell"), of.total("trades")],
+  ];
+  for (let timeMs = 1; timeMs < 6_000; timeMs += 100) {
+    const steps = Array.from({ length: 30 }, (_, turn): Step => [turn % 2 ? ann : bob, next(timeMs)]);
+    const [before, rehearsal] = [structuredClone(contents(bench.replica)), exchange.overlay()];
+    for (const [place, [sender, command]] of steps.entries())
+      rehearsal.execute(hash(bench.replica.at.entries + place), sender, parseCommand(bytes(command)));
+    assert.deepEqual(contents(bench.replica), before);
+    const rehearsed = structuredClone(view(rehearsal));
+    bench.fragment(exchange.total("timeMs"), ...steps);
+    assert.deepEqual(rehearsed, view(exchange));
+  }
+  assert(exchange.total("trades") > 100);
 });
 
 test("through rewinds and restarts, random traffic gives the state of a plain run, and creates no money", () => {
