@@ -3,7 +3,7 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 
 import { amount, bool, bytes32, encode, list, raw, struct, u8, u64, type Value, variants } from "./codec.js";
-import { isSignedBy, type Key, tagged } from "./crypto.js";
+import { type Key, tagged, WEAK_KEYS } from "./crypto.js";
 import { check, NoAnswerError, NodeError, UnqueuedError } from "./errors.js";
 import { queuedFrom } from "./feed/reads.js";
 import type { Block, Bridge, Item, ItemKey } from "./formats.js";
@@ -40,9 +40,7 @@ const leaf = (withdrawal: Withdrawal) => tagged("withdrawal", Withdrawal, Withdr
 
 /** False if the ledger would never pay it. An engine asks before it takes the money from its user. */
 export function isPayable({ to, amount }: Omit<Withdrawal, "number">): boolean {
-  // This signature fits exactly the keys of small order, for which anyone can sign.
-  const isWeak = () => isSignedBy(to, "01".padEnd(128, "0"), new Uint8Array());
-  return amount > 0n && amount < 1n << 64n && /^[0-9a-f]{64}$/.test(to) && !isWeak();
+  return amount > 0n && amount < 1n << 64n && /^[0-9a-f]{64}$/.test(to) && !WEAK_KEYS.has(to);
 }
 
 /** `withdrawals` are the engine's first, as many as the bridge's payable result counts. */

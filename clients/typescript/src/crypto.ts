@@ -1,4 +1,4 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
+import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
@@ -15,6 +15,16 @@ const [nativeHash, buffers] = [builtin("node:crypto")?.hash, builtin("node:buffe
 const pair = buffers?.Buffer.from(new ArrayBuffer(64));
 /** A busy sender signs under the same prefix again and again. */
 let last: { purpose: Purpose; chain: string; prefix: Uint8Array } | undefined;
+
+/** The two points of small order whose `y`, 0 or 1, can also be written with the field's prime added. */
+const UNREDUCED = ["ed", "ee"].map((first) => `${first}${"ff".repeat(30)}7f`);
+/** Every encoding of a key of small order, for which anyone can sign. The last bit is the sign of `x`, and may be either. */
+export const WEAK_KEYS: ReadonlySet<string> = new Set(
+  [...ED25519_TORSION_SUBGROUP, ...UNREDUCED].flatMap((key) => [
+    key,
+    key.slice(0, 62) + (parseInt(key.slice(62), 16) ^ 0x80).toString(16).padStart(2, "0"),
+  ]),
+);
 
 export function toHex(bytes: Uint8Array): string {
   return buffers?.Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length).toString("hex") ?? bytesToHex(bytes);

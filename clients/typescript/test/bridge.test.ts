@@ -7,6 +7,7 @@ import { vectorText } from "@tidewater/testing";
 
 import { rootOf, signOrder, Teller, WithdrawalProof } from "#internal/bridge";
 import { amount, bytes32, decode, encode, hex, list, parseJson, raw, struct, u64 } from "#internal/codec";
+import { isSignedBy, WEAK_KEYS } from "#internal/crypto";
 import { Genesis, LedgerAnswer, Query } from "#internal/formats";
 import { verifyAnswer } from "#internal/ledger";
 import { Nodes } from "#internal/nodes";
@@ -72,4 +73,11 @@ test("the ledger pays no key of small order, and no amount of zero or beyond 64 
   );
   for (const to of [bytesToHex(new Uint8Array(32)), "01".padEnd(64, "0"), `ee${"ff".repeat(30)}7f`, "00"])
     assert(!isPayable({ to, amount: 1n }));
+});
+
+test("the weak keys are those that take a signature which anyone can make", () => {
+  const nearby = [...WEAK_KEYS].flatMap((key) => ["02", "eb", "ef"].map((first) => first + key.slice(2)));
+  assert.equal(WEAK_KEYS.size, 14);
+  for (const to of [...WEAK_KEYS, ...nearby])
+    assert.equal(isPayable({ to, amount: 1n }), !isSignedBy(to, "01".padEnd(128, "0"), new Uint8Array()), to);
 });
