@@ -83,6 +83,13 @@ fn a_lossy_chain_keeps_to_its_wait_and_its_packets() {
     assert_within(&report(&["network.loss_percent=20"]), 37.6, 72_000.0);
 }
 
+/// Gateways' links and followers' streams both meet the duplicates.
+#[test]
+fn a_lossy_chain_that_reorders_and_duplicates_keeps_to_its_wait_and_its_packets() {
+    let links = ["network.loss_percent=20", "network.duplicate_percent=5", "network.reorder_percent=5"];
+    assert_within(&report(&links), 37.6, 72_000.0);
+}
+
 #[test]
 fn a_chain_on_thin_lines_keeps_to_its_wait_and_its_packets() {
     assert_within(&report(&["network.line_mbit_s=250"]), 44.9, 25_000.0);

@@ -29,6 +29,9 @@ const MEASURING_TIME: Duration = Duration::from_millis(3_500);
 /// While a port refuses, a handshake waits for this share of the time that it has done so, up to a limit.
 const PAUSE_SHARE: u32 = 8;
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// Refused handshakes share a local port for this long. A machine that forwards a port to its replica decides once for each flow,
+/// so a flow that began while the replica was away is refused for as long as it lasts.
+const PORT_LIFE: Duration = Duration::from_secs(3);
 
 /// What is kept of the handshakes that a replica's machine has refused since one last got through. Cheap to clone.
 #[derive(Clone, Default)]
@@ -37,13 +40,19 @@ pub struct Refusals(Arc<Mutex<Refused>>);
 #[derive(Default)]
 struct Refused {
     since: Option<Instant>,
-    /// The local ports that they came from, but for those that are in use again. A NAT keeps each for minutes.
-    ports: Vec<u16>,
+    /// The local ports that they came from, each with its first use, but for those that are in use again. A NAT keeps each for minutes.
+    ports: Vec<(u16, Instant)>,
 }
 
 impl Refusals {
     fn pause(&self) -> Option<Duration> {
         self.0.lock().since.map(|since| LONGEST_PAUSE.min(since.elapsed() / PAUSE_SHARE))
+    }
+
+    fn take_port(&self) -> Option<(u16, Instant)> {
+        let ports = &mut self.0.lock().ports;
+        ports.retain(|(_, first_use)| first_use.elapsed() < PORT_LIFE);
+        ports.pop()
     }
 }
 
@@ -111,12 +120,14 @@ impl Dial {
     }
 
     /// Each connection has a port of its own, so that it meets no stale state in a firewall, and hears of a refusal.
-    /// A refusal shows that the path works, so the next handshake takes that port again.
+    /// After a refusal the next handshakes take that port again, for its [`PORT_LIFE`].
     async fn connect_to(&self, address: SocketAddr) -> io::Result<Connection> {
         let any = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let bind = |port| Socket::bind((self.source.unwrap_or(any), port).into(), Some(address), self.line.clone());
-        let refused_port = self.refusals.0.lock().ports.pop();
-        let socket = refused_port.and_then(|port| bind(port).ok()).map_or_else(|| bind(0), Ok)?;
+        let (socket, first_use) = match self.refusals.take_port().map(|(port, first_use)| (bind(port), first_use)) {
+            Some((Ok(socket), first_use)) => (socket, first_use),
+            _ => (bind(0)?, Instant::now()),
+        };
         let plain: Arc<dyn AsyncUdpSocket> = socket.clone();
         let wrapped = self.gate.iter().fold(plain, |socket, gate| gate.wrap(self.replica.key, socket));
         let ordered = Reordering::new(wrapped, 1);
@@ -132,7 +143,7 @@ impl Dial {
             refusal = socket.refusal() => {
                 self.line.note_answer(started.elapsed());
                 socket.close();
-                self.refusals.0.lock().ports.push(socket.local_addr()?.port());
+                self.refusals.0.lock().ports.push((socket.local_addr()?.port(), first_use));
                 return Err(refusal);
             }
         };
@@ -223,7 +234,10 @@ mod tests {
         let began = Instant::now();
         for _ in 0..2 {
             assert_eq!(dialer.link(&dial, wait).await.err().unwrap().kind(), io::ErrorKind::ConnectionRefused);
-            dialer.1.0.lock().since.replace(began - PAUSE_SHARE * LONGEST_PAUSE).unwrap();
+            let refused = &mut *dialer.1.0.lock();
+            refused.since.replace(began - PAUSE_SHARE * LONGEST_PAUSE).unwrap();
+            // However slow this machine is, the port's life does not end.
+            refused.ports[0].1 += wait;
         }
         assert!(began.elapsed() >= LONGEST_PAUSE);
         let listener = Listener::bind(address, &key).unwrap();
@@ -232,5 +246,20 @@ mod tests {
         assert_eq!(dialer.1.pause(), None);
         let ports = ports.0.lock();
         assert_eq!((ports.len(), BTreeSet::from_iter(&*ports).len()), (3, 1));
+    }
+
+    #[tokio::test]
+    async fn a_port_that_has_been_refused_for_seconds_is_given_up() {
+        let (key, ports) = (SecretKey::from_seed([1; 32]), Arc::<Ports>::default());
+        let address = SocketAddr::from(([127, rand::random_range(1..250), rand::random(), 2], 20_000));
+        let replica = Replica { name: "one".into(), key: key.public(), address: address.to_string() };
+        let dial = Dial::new(&replica, Names::default(), Some(ports.clone()));
+        // The kernel may hand the same port out again by chance, but not each time.
+        for _ in 0..4 {
+            let refusal = dial.connect(Duration::from_secs(60)).await.err().unwrap();
+            assert_eq!(refusal.kind(), io::ErrorKind::ConnectionRefused);
+            dial.refusals.0.lock().ports[0].1 -= PORT_LIFE;
+        }
+        assert!(BTreeSet::from_iter(&*ports.0.lock()).len() > 1);
     }
 }

@@ -21,7 +21,10 @@ const BYTES_PER_GAP: usize = 1_000;
 pub struct Buffer {
     /// Beyond this it stops waiting for the oldest gap.
     pub most_bytes: usize,
-    held: BTreeMap<u64, Vec<u8>>,
+    /// By number, and then by arrival. A second copy waits like the first: if it went ahead, its acknowledgement would make the
+    /// sender take all that is still held for lost. It is not dropped, since nothing has yet checked that the first is genuine.
+    held: BTreeMap<(u64, u64), Vec<u8>>,
+    arrivals: u64,
     held_bytes: usize,
     /// Every lower number has been passed on or given up.
     next: u64,
@@ -38,12 +41,13 @@ impl Buffer {
     /// Takes a packet, and gives `pass` all that need wait no longer. It never drops one.
     pub fn push(&mut self, now: Instant, number: u64, packet: Vec<u8>, mut pass: impl FnMut(Vec<u8>)) {
         self.note_arrival(now, number);
-        if number <= self.next || self.held.contains_key(&number) {
+        if number <= self.next {
             self.next += u64::from(number == self.next);
             pass(packet);
         } else {
             self.held_bytes += packet.len() + ENTRY_BYTES;
-            self.held.insert(number, packet);
+            self.arrivals += 1;
+            self.held.insert((number, self.arrivals), packet);
         }
         self.release(now, pass);
     }
@@ -78,11 +82,11 @@ impl Buffer {
     pub fn release(&mut self, now: Instant, mut pass: impl FnMut(Vec<u8>)) {
         loop {
             let may_wait = self.held_bytes <= self.most_bytes && self.deadline() > Some(now);
-            let Some(first) = self.held.first_entry().filter(|first| *first.key() == self.next || !may_wait) else {
+            let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= self.next || !may_wait) else {
                 return;
             };
-            let (number, packet) = first.remove_entry();
-            self.next = number + 1;
+            let ((number, _), packet) = first.remove_entry();
+            self.next = self.next.max(number + 1);
             self.held_bytes -= packet.len() + ENTRY_BYTES;
             pass(packet);
         }
@@ -119,6 +123,12 @@ mod tests {
     fn a_gap_is_awaited_a_little_longer_than_packets_have_been_late() {
         let arrivals = [(0, 1), (80, 0), (100, 3), (110, 5), (150, 2), (300, 4)];
         assert_eq!(run(9, &arrivals), [(0, 1), (80, 0), (150, 2), (150, 3), (200, 5), (300, 4)]);
+    }
+
+    #[test]
+    fn a_copy_of_a_held_packet_overtakes_nothing() {
+        let arrivals = [(0, 1), (80, 0), (100, 3), (110, 4), (120, 4), (150, 2)];
+        assert_eq!(run(9, &arrivals)[2..], [(150, 2), (150, 3), (150, 4), (150, 4)]);
     }
 
     #[test]

@@ -77,7 +77,7 @@ impl Rig {
 /// Near and far, with and without reordering: 20 s of the peak load arrive no more than a block late.
 async fn keeps_pace(jitter_ms: u64, loss: f64) {
     for (delay_ms, reorders) in [(1, false), (1, true), (75, false), (75, true)] {
-        let conditions = Conditions { delay_ms, jitter_ms, reorders, loss, bottleneck: None };
+        let conditions = Conditions { delay_ms, jitter_ms, reorders, loss, ..Conditions::default() };
         let late = timeout(WAIT, Rig::new(conditions, seed()).await.send_peak(76)).await;
         assert!(matches!(late, Ok(Ok(late)) if late < BLOCK_TIME), "{conditions:?}: {late:?}");
     }
@@ -104,6 +104,17 @@ grid! {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_peak_passes_loss_reordering_and_duplicates_together() {
+    for (delay_ms, jitter_ms, loss, duplicates) in
+        [(15, 5, 0.2, 0.02), (15, 15, 0.0, 0.02), (1, 20, 0.05, 0.5), (75, 50, 0.2, 0.1)]
+    {
+        let conditions = Conditions { delay_ms, jitter_ms, reorders: true, loss, duplicates, bottleneck: None };
+        let late = timeout(WAIT, Rig::new(conditions, seed()).await.send_peak(76)).await;
+        assert!(matches!(late, Ok(Ok(late)) if late < BLOCK_TIME), "{conditions:?}: {late:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_peak_passes_a_driver_that_cuts_segmented_sends_in_silence() {
     for (passed, delay_ms) in [(1, 1), (0, 1), (1, 8), (0, 8)] {
         let rig = Rig::new(Conditions { delay_ms, ..Conditions::default() }, seed()).await;
@@ -120,7 +131,7 @@ async fn the_peak_passes_a_driver_that_cuts_segmented_sends_in_silence() {
 async fn the_peak_passes_a_short_path_that_turns_long_and_lossy_at_once() {
     let rig = Rig::new(Conditions { delay_ms: 1, ..Conditions::default() }, seed()).await;
     rig.call(0).await.unwrap();
-    let conditions = Conditions { delay_ms: 75, jitter_ms: 100, reorders: true, loss: 0.2, bottleneck: None };
+    let conditions = Conditions { delay_ms: 75, jitter_ms: 100, reorders: true, loss: 0.2, ..Conditions::default() };
     [&rig.end.outgoing, &rig.end.incoming].into_iter().for_each(|way| way.lock().conditions = conditions);
     let late = rig.send_peak(38).await.unwrap();
     assert!(late < BLOCK_TIME, "it is over a block late: {late:?}");
@@ -130,7 +141,7 @@ async fn the_peak_passes_a_short_path_that_turns_long_and_lossy_at_once() {
 #[tokio::test(start_paused = true)]
 async fn small_calls_are_not_given_up_while_their_packets_are_repaired() {
     for (delay_ms, jitter_ms) in [(1, 20), (1, 100), (40, 60), (75, 0), (150, 100), (370, 0), (370, 100)] {
-        let conditions = Conditions { delay_ms, jitter_ms, reorders: true, loss: 0.2, bottleneck: None };
+        let conditions = Conditions { delay_ms, jitter_ms, reorders: true, loss: 0.2, ..Conditions::default() };
         // A caller begins a lost handshake anew, and the rig does not.
         let (rig, mut failures) = (Rig::new(Conditions { loss: 0.0, ..conditions }, seed()).await, 0);
         [&rig.end.outgoing, &rig.end.incoming].into_iter().for_each(|way| way.lock().conditions = conditions);
@@ -192,7 +203,7 @@ async fn a_full_line_keeps_a_short_queue_with_jitter_too() {
 #[tokio::test(start_paused = true)]
 async fn a_line_that_drops_without_a_queue_is_not_flooded_under_jitter() {
     for loss in [0.0, 0.2] {
-        let conditions = Conditions { delay_ms: 10, jitter_ms: 20, reorders: true, loss, bottleneck: None };
+        let conditions = Conditions { delay_ms: 10, jitter_ms: 20, reorders: true, loss, ..Conditions::default() };
         let (filled, sent, _) = fill(conditions, 50.0, 3).await;
         assert!(filled > 0.6 && sent < 1.3, "{conditions:?}: {filled} {sent}");
     }

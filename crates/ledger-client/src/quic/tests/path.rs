@@ -30,6 +30,8 @@ pub struct Conditions {
     /// Otherwise a late packet holds up those behind it.
     pub reorders: bool,
     pub loss: f64,
+    /// The share of packets that arrive twice, each time with a jitter of its own.
+    pub duplicates: f64,
     /// Its Mbit/s, and the longest wait in its queue.
     pub bottleneck: Option<(f64, Duration)>,
 }
@@ -67,7 +69,7 @@ impl Way {
     }
 
     pub fn carry(&mut self, packet: &[u8]) {
-        let (Conditions { delay_ms, jitter_ms, reorders, loss, bottleneck }, now) = (self.conditions, Instant::now());
+        let (Conditions { duplicates, bottleneck, .. }, now) = (self.conditions, Instant::now());
         self.sent_bytes += packet.len() as u64;
         self.busy_until = self.busy_until.max(now);
         if let Some((mbit, queue)) = bottleneck {
@@ -77,11 +79,20 @@ impl Way {
             self.waits.push(self.busy_until - now);
             self.busy_until += Duration::from_secs_f64(packet.len() as f64 * 8e-6 / mbit);
         }
+        self.deliver(packet, self.sent_bytes);
+        if duplicates > 0.0 && self.random.random_bool(duplicates) {
+            self.deliver(packet, self.sent_bytes + 1);
+        }
+    }
+
+    /// `order` decides between packets that arrive at once.
+    fn deliver(&mut self, packet: &[u8], order: u64) {
+        let Conditions { delay_ms, jitter_ms, reorders, loss, .. } = self.conditions;
         let jitter = Duration::from_micros(self.random.random_range(0..=1_000 * jitter_ms));
         let due = self.busy_until + Duration::from_millis(delay_ms) + jitter;
         let ahead = self.packets.last_key_value().filter(|_| !reorders).map_or(due, |((at, _), _)| *at);
         if !self.random.random_bool(loss) {
-            self.packets.insert((due.max(ahead), self.sent_bytes), packet.into());
+            self.packets.insert((due.max(ahead), order), packet.into());
             self.reader.wake_by_ref();
         }
     }
