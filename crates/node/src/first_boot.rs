@@ -6,7 +6,7 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use tidewater_client::{keys, read_genesis};
 use tidewater_ledger::Replica;
 use tidewater_rules::{Genesis, PublicKey};
@@ -39,6 +39,13 @@ impl FirstBoot<'_> {
         self.chains.lines().any(|line| line.contains(&chain) && !is_of_another_key(line))
     }
 
+    /// The note beside the key that shows an earlier boot. A gateway that was restored from its key alone, or that came too
+    /// late for `init`, has only that of its runs.
+    fn earlier_boot(&self) -> Result<Option<PathBuf>> {
+        let runs = data_folder::runs_note(self.config)?;
+        Ok(if self.is_noted() { Some(self.note.clone()) } else { runs.exists().then_some(runs) })
+    }
+
     fn has_journal(&self) -> Result<bool> {
         data_folder::has_journal(self.config, &(Arc::new(OsDisk) as Arc<dyn Disk>))
     }
@@ -46,18 +53,19 @@ impl FirstBoot<'_> {
     /// Whether the node's own files show an earlier boot.
     pub fn is_past(config: &Config) -> Result<bool> {
         let boot = FirstBoot::read(config)?;
-        Ok(boot.is_noted() || boot.has_journal()?)
+        Ok(boot.earlier_boot()?.is_some() || boot.has_journal()?)
     }
 
     /// Writes nothing.
     pub fn check(config: &Config) -> Result<FirstBoot<'_>> {
         let boot = FirstBoot::read(config)?;
-        ensure!(
-            !boot.is_noted(),
-            "{} has had its first boot on this chain, says {}; if its disk is lost, run it without init and it recovers",
-            config.name,
-            boot.note.display()
-        );
+        if let Some(note) = boot.earlier_boot()? {
+            bail!(
+                "{} has had its first boot on this chain, says {}; if its disk is lost, run it without init and it recovers",
+                config.name,
+                note.display()
+            );
+        }
         ensure!(!boot.has_journal()?, "cannot initialise {}: it already holds a journal", config.data_dir.display());
         Ok(boot)
     }
@@ -88,11 +96,6 @@ impl FirstBoot<'_> {
     fn mark(self) -> Result<()> {
         let FirstBoot { config, genesis, key, note, chains } = self;
         let chain = genesis.chain();
-        // What an earlier chain of the same genesis has left would speak against the new folder.
-        let runs = data_folder::runs_note(config)?;
-        if runs.exists() {
-            OsDisk.remove(&runs)?;
-        }
         let prepared = match config.role {
             Role::Ledger => Replica::init(&genesis, key, &config.data_dir, Arc::new(OsDisk)).map_err(Error::from),
             Role::Gateway | Role::Follower => {
@@ -151,6 +154,15 @@ mod tests {
         mark().unwrap();
         assert!(configs.iter().all(|config| FirstBoot::check(config).is_err()));
         assert!(fs::exists(dir.path().join("1.key.chains")).unwrap());
+    }
+
+    #[test]
+    fn the_note_of_a_keys_runs_bars_it_too_and_stays() {
+        let (_dir, [config, _]) = two_gateways();
+        let runs = data_folder::runs_note(&config).unwrap();
+        fs::write(&runs, "torn").unwrap();
+        assert!(init(&config).unwrap_err().to_string().contains("0.key.runs"));
+        assert!(FirstBoot::is_past(&config).unwrap() && runs.exists());
     }
 
     #[test]

@@ -68,6 +68,7 @@ async fn a_replaced_host_is_not_initialised_again() {
         bench.stop(name, Signal::INT).await;
         fs::remove_dir_all(&bench.node(name).data_dir).unwrap();
         fs::remove_file(bench.node(name).config.with_file_name("node.key.chains")).unwrap();
+        _ = fs::remove_file(bench.node(name).config.with_file_name("node.key.runs"));
     }
     list(&bench, &names, PROGRAM);
     refused(bench.folder.path(), &format!("{RUN} --init"), "gateway-7: the chain has run with this gateway").await;

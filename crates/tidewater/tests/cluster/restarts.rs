@@ -48,6 +48,7 @@ async fn nodes_come_back_from_empty_disks() {
 
     let (dir, init) = (bench.folder.path(), "init --config nodes/gateway-3/config.toml");
     fs::remove_file(dir.join("nodes/gateway-3/node.key.chains")).unwrap();
+    _ = fs::remove_file(dir.join("nodes/gateway-3/node.key.runs"));
     fails(dir, init, "run it without init");
     fails(dir, "init --config nodes/follower-0/config.toml", "has had its first boot");
     fails(dir, "run --config nodes/gateway-4/config.toml", "another process is using");
