@@ -22,7 +22,9 @@ STOP_S = 15
 
 def launch(command: Sequence[object], log: Path) -> subprocess.Popen[bytes]:
     with log.open("ab") as output:
-        return subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
+        return subprocess.Popen(
+            list(map(str, command)), stdin=subprocess.DEVNULL, stdout=output, stderr=output
+        )
 
 
 async def await_cluster(process: subprocess.Popen[bytes], folder: Path) -> Path:
@@ -99,7 +101,9 @@ class Process:
     async def missing_end(self, slot: int) -> str:
         """The last fragment that the sign-off waits for, or else an empty string."""
         command = self._sign_off_command(slot, "--dry-run")
-        shown = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        shown = await asyncio.to_thread(
+            subprocess.run, command, stdin=subprocess.DEVNULL, capture_output=True, text=True
+        )
         return str(shown.stdout).partition("--give-up ")[2].strip()
 
     async def sign_off(self, slot: int, *options: str) -> bool:

@@ -2,6 +2,7 @@
 
 mod attest;
 mod check;
+mod confirm;
 mod doctor;
 mod enqueue;
 mod fees;
@@ -79,7 +80,7 @@ pub enum Command {
     /// Vote for the chain to go on without a slot's witnesses that are gone for good.
     ///
     /// Once a quorum of operators have done so, the chain goes on without those witnesses. Saved transactions that
-    /// only they held are lost. It shows who is missing and, at a terminal, asks first.
+    /// only they held are lost. It shows who is missing, and asks first unless its input is closed.
     SignOff(sign_off::Args),
     /// Let a starting ledger replica go on without others that are gone. On an old folder, that can fork the ledger.
     ///

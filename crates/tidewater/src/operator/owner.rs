@@ -5,10 +5,7 @@ mod holding;
 mod key;
 mod order_file;
 
-use std::{
-    io::{self, IsTerminal, Write},
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 pub use choice::{OwnerChoice, UNOWNED_RISK};
@@ -47,7 +44,7 @@ pub enum Command {
         #[command(subcommand)]
         order: Order,
     },
-    /// Show a drafted order and sign it in its file. At a terminal it asks first. Needs no network.
+    /// Show a drafted order and sign it in its file. It asks first, unless its input is closed. Needs no network.
     Sign {
         #[command(flatten)]
         order: OrderPath,
@@ -165,10 +162,7 @@ fn sign(OrderPath { genesis, file: path }: &OrderPath, key: &Path) -> Result<()>
     let (wanted, given) = (OwnerKey(file.order.owner), OwnerKey(key.public()));
     ensure!(wanted == given, "the order is for {wanted} to sign, and this key is {given}");
     show!("{}", file.describe(&genesis))?;
-    if io::stdin().is_terminal() {
-        io::stderr().write_all(b"Type yes to sign it: ")?;
-        ensure!(io::stdin().lines().next().transpose()?.is_some_and(|line| line.trim() == "yes"), "not signed");
-    }
+    ensure!(super::confirm::confirm("Sign it?")?, "not signed");
     file.signature = Some(file.order.sign(&genesis.chain(), &key));
     file.replace(path)?;
     say!("Signed {}. Whoever has that file can give it to `tidewater owner submit`.", path.display());

@@ -2,10 +2,7 @@
 
 mod order;
 
-use std::{
-    io::{IsTerminal, Write, stderr, stdin},
-    time::Duration,
-};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{
@@ -17,7 +14,7 @@ use tidewater_ledger_client::{Client as Ledger, Error};
 use tidewater_rules::{Board, Missing, Position, SecretKey, Slot};
 
 use self::order::{Desk, Glance, is_past};
-use super::NodeArgs;
+use super::{NodeArgs, confirm::confirm};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,16 +72,12 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
         );
         let beyond = if through > missing.end { ", and whatever else is missing up to that fragment" } else { "" };
         remark!("This gives up {missing}{beyond}.");
-        if stdin().is_terminal() {
-            ask("Lose that for good?")?;
-        }
+        ensure!(confirm("Lose that for good?")?, "nothing was given up");
         let order = StallRequest::give_up(&chain, &key, through, board.round);
         say!("{}", progress(&submit(&ledger, order, slot).await?, slot));
         return Ok(());
     }
-    if stdin().is_terminal() {
-        ask(&format!("Sign off slot {slot}?"))?;
-    }
+    ensure!(confirm(&format!("Sign off slot {slot}?"))?, "nothing was ordered");
     order::give(&Operator { rpc, ledger: &ledger, key }, slot).await?;
     match ledger.board().await {
         Ok(board) => say!("{}", progress(&board, slot)),
@@ -160,15 +153,6 @@ fn progress(board: &Board, slot: Slot) -> String {
     };
     let lacking = board.missing.as_ref().map(|missing| format!("\n{}", choice(board, missing))).unwrap_or_default();
     format!("Orders to sign off slot {slot}, with this one: {orders}. {next}{lacking}")
-}
-
-fn ask(question: &str) -> Result<()> {
-    write!(stderr(), "{question} Type yes: ")?;
-    stderr().flush()?;
-    let mut answer = String::new();
-    stdin().read_line(&mut answer)?;
-    ensure!(answer.trim().eq_ignore_ascii_case("yes"), "nothing was ordered");
-    Ok(())
 }
 
 fn situation(status: &Status) -> String {

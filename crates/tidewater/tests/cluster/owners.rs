@@ -45,6 +45,15 @@ async fn an_owner_signs_an_order_in_a_file_and_the_node_shows_it() {
     fails(dir, &draft, "exists");
     fails(dir, &submit("order"), "not signed yet");
     fails(dir, &sign("other"), owner.trim());
+    for answer in ["n\n", "\n", "y", "no\nyes\n", "Yes\r\n"] {
+        fs::write(dir.join("answer"), answer).unwrap();
+        let status =
+            command(dir, &sign("owner")).stdin(fs::File::open(dir.join("answer")).unwrap()).output().unwrap().status;
+        assert_eq!(status.success(), answer == "Yes\r\n", "{answer:?}");
+        if !status.success() {
+            fails(dir, &submit("order"), "not signed yet");
+        }
+    }
     assert!(succeeds(dir, &sign("owner")).contains(&format!("Replace the node's key by {new}")));
     let signed = fs::read_to_string(dir.join("order.json")).unwrap();
     fs::write(dir.join("edited.json"), signed.replace(":1\"", ":2\"")).unwrap();
