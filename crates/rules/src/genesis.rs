@@ -54,6 +54,10 @@ pub struct Genesis {
     pub owners: Option<Vec<(GatewayId, PublicKey)>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub money: Option<Money>,
+    /// Stands for `version` in the chain's id, which seeds the draw. No file can set it. The simulators do, so that the seed
+    /// which a test keeps for an old bug draws the same duties under later rules.
+    #[serde(skip)]
+    pub version_in_id: Option<u32>,
 }
 
 impl Genesis {
@@ -74,7 +78,13 @@ impl Genesis {
             balances: Vec::new(),
             owners: None,
             money: None,
+            version_in_id: None,
         }
+    }
+
+    /// What a founding gateway gets for its fees. It is small, since a thief with the node's key can take it.
+    pub fn founders_balance(&self) -> u64 {
+        self.stake / 10
     }
 
     /// Gives it the default fees, and each of its gateways `balance` to pay them from, unless that has one.
@@ -164,7 +174,10 @@ impl Genesis {
     }
 
     pub fn chain(&self) -> ChainId {
-        ChainId::new(Hash::tagged("genesis", self))
+        match self.version_in_id {
+            None => ChainId::new(Hash::tagged("genesis", self)),
+            Some(version) => Genesis { version, version_in_id: None, ..self.clone() }.chain(),
+        }
     }
 
     /// The terms of every epoch that names none.

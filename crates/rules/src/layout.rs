@@ -124,6 +124,7 @@ impl BorshDeserialize for Genesis {
             balances,
             owners,
             money,
+            version_in_id: None,
         })
     }
 }

@@ -142,6 +142,7 @@ async fn create(args: &Args, dir: &Path) -> Result<(Cluster, Ports)> {
     // One attester and the shortest delay, so that a withdrawal can be tried within a minute.
     let attesters = Attesters { keys: vec![SecretKey::from_seed(seed).public()], delay_blocks: 1, round: 0 };
     plan.genesis.money = Some(Money { attesters: Some(attesters), fees: None });
+    plan.sponsor_everyone();
     let cluster = write_funded(plan, dir, dir, &std::env::current_exe()?)?;
     keys::create_from_seed(&dir.join("attester.key"), seed)?;
     first_boots::mark_nodes(&cluster.nodes).await?;

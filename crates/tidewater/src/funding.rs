@@ -15,7 +15,7 @@ const FUNDED_STAKES: u64 = 1_000;
 pub fn write_funded(mut plan: Plan, dir: &Path, run_dir: &Path, program: &Path) -> Result<Cluster> {
     let seed = rand::random();
     plan.genesis.balances.push((SecretKey::from_seed(seed).public(), FUNDED_STAKES * plan.genesis.stake));
-    plan.charge_fees();
+    plan.charge_fees(plan.genesis.founders_balance());
     let cluster = plan.write(dir, run_dir, program)?;
     keys::create_from_seed(&dir.join(FUNDED_KEY), seed)?;
     Ok(cluster)

@@ -15,8 +15,6 @@ use crate::{Config, Role, write_json};
 
 /// How many stakes a funded account starts with.
 const FUNDED_STAKES: u64 = 4;
-/// What a gateway has for fees, in stakes. That buys 64 TiB at the highest price.
-const FEE_STAKES: u64 = 1_000;
 /// More than a gateway can carry.
 const SPONSORED_BYTES_PER_S: u64 = 10_000_000_000;
 
@@ -151,14 +149,18 @@ impl Plan {
         Plan { genesis, nodes }
     }
 
-    /// Gives the chain the default fees, if its rules and its stake allow any. One person has all its keys, so its gateways get money
-    /// enough, and pay for everyone. Call it once the genesis has been edited.
-    pub fn charge_fees(&mut self) {
+    /// Gives the chain the default fees if its rules and its stake allow any, and each founder `balance` to pay them from.
+    /// Call it once the genesis has been edited.
+    pub fn charge_fees(&mut self, balance: u64) {
         if self.genesis.version >= MONEY_RULES && Fees::for_stake(self.genesis.stake).most_price > 0 {
-            self.genesis.charge_fees(FEE_STAKES * self.genesis.stake);
-            for node in self.nodes.iter_mut().filter(|node| node.placement.role == Role::Gateway) {
-                node.config.gateway.sponsored_bytes_per_s = SPONSORED_BYTES_PER_S;
-            }
+            self.genesis.charge_fees(balance);
+        }
+    }
+
+    /// Has the gateways pay for all strangers, which suits only a chain that no stranger reaches.
+    pub fn sponsor_everyone(&mut self) {
+        for node in self.nodes.iter_mut().filter(|node| node.placement.role == Role::Gateway) {
+            node.config.gateway.sponsored_bytes_per_s = SPONSORED_BYTES_PER_S;
         }
     }
 

@@ -18,8 +18,6 @@ use super::{
 
 /// With fewer, the ledger stops when any one does.
 const MIN_REPLICAS: usize = 3;
-/// A founding gateway gets one part in this many of a stake for its fees. A thief with its node's key could take that.
-const FEE_BALANCE_PARTS: u64 = 10;
 /// Stands for the owner of a gateway whose operator has passed `--no-owner`.
 const NO_OWNER: &str = "none";
 
@@ -149,7 +147,7 @@ pub fn genesis(args: GenesisArgs) -> Result<()> {
         descriptor.add_to(&mut genesis).with_context(|| format!("bad file {}", path.display()))?;
     }
     if !args.no_fees {
-        genesis.charge_fees(genesis.stake / FEE_BALANCE_PARTS);
+        genesis.charge_fees(genesis.founders_balance());
     }
     let check = || {
         founders::check(&genesis)?;

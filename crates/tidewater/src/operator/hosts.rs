@@ -1,6 +1,6 @@
 //! `tidewater cluster`: a cluster on many machines, from a list of hosts.
 
-use std::{convert::Infallible, path::PathBuf};
+use std::{convert::Infallible, net::IpAddr, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::unix_ms;
@@ -76,12 +76,25 @@ pub struct RunArgs {
     init: bool,
 }
 
+/// A chain on such addresses must not be open on its hosts' public ones. A name or a public address may be that of a NAT, which
+/// no node can listen on.
+fn is_private(ip: &IpAddr) -> bool {
+    match ip {
+        IpAddr::V4(ip) => ip.is_private(),
+        IpAddr::V6(ip) => ip.is_unique_local(),
+    }
+}
+
 fn new(args: NewArgs) -> Result<()> {
     let placements = args.deal.place(&read_text(&args.hosts)?);
     let placements = placements.with_context(|| format!("bad list of hosts {}", args.hosts.display()))?;
     let mut plan = Plan::new(&args.name, unix_ms() + u64::from(args.start_in) * 1000, rand::random(), placements);
     for node in &mut plan.nodes {
         node.config.network.datagram_bytes = args.datagram_bytes;
+        if let Some(ip) = node.placement.host.parse().ok().filter(is_private) {
+            node.config.network.listen.set_ip(ip);
+            node.config.api.listen.set_ip(ip);
+        }
         if let Some(root) = &args.data_root {
             node.config.data_dir = std::path::absolute(root.join(&node.placement.name))?;
         }
@@ -97,6 +110,7 @@ fn new(args: NewArgs) -> Result<()> {
     say!("Wrote {} nodes; see {}.", cluster.nodes.len(), path.display());
     say!("Give each host genesis.json, cluster.json and the folders of its own nodes.");
     say!("Keep {} safe: its balance pays the stakes of gateways that join.", args.out.join(FUNDED_KEY).display());
+    say!("Gateways pay for no strangers until you choose whom they pay for: see docs/operating/fees.md.");
     Ok(())
 }
 

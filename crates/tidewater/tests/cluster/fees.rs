@@ -16,6 +16,7 @@ async fn a_running_chain_gains_fees_and_each_gateway_pays_for_its_own_bytes() {
         (plan.genesis.version, plan.genesis.block_ms) = (6, 500);
         (plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (1, 3);
         plan.genesis.balances.push((plan.genesis.gateways[0].key, 1_000_000));
+        plan.genesis.balances.push((plan.genesis.gateways[2].key, 1_000 * plan.genesis.stake));
     });
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
     let (dir, all) = (bench.folder.path(), gateways(&bench.cluster));
@@ -28,7 +29,7 @@ async fn a_running_chain_gains_fees_and_each_gateway_pays_for_its_own_bytes() {
         succeeds(dir, &format!("rules adopt {terms} --config {}", node.config.display()));
     }
 
-    // Only the first gateway has a balance. The allowance holds none of these.
+    // The first gateway has a balance, and the second has none. The allowance holds none of these.
     let (key, payload) = (keys::generate(), [0; 100_000]);
     let (funded, poor) = (&bench.node("gateway-0").api, Rpc::new(&bench.node("gateway-1").api).unwrap());
     let mut nonces = 0..;
@@ -54,6 +55,7 @@ async fn a_running_chain_gains_fees_and_each_gateway_pays_for_its_own_bytes() {
     let diagnosis = |name| Report::of(&bench.node(name).config);
     assert!(diagnosis("gateway-0").says("fees", "its balance buys"));
     assert!(diagnosis("gateway-1").says("fees", "no money for fees, so all its users share 1000 bytes"));
+    assert!(diagnosis("gateway-2").says("fees", "over a stake"));
     let (mut config, thrifty) = (Config::load(&bench.node("gateway-0").config).unwrap(), dir.join("thrifty.toml"));
     (config.gateway.sponsored_bytes_per_s, config.api.limits.trusted) = (0, Vec::new());
     std::fs::write(&thrifty, config.to_toml().unwrap()).unwrap();

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use serde_json::Value;
 use tidewater_client::{keys, read_genesis};
-use tidewater_node::{read_json, write_json};
+use tidewater_node::{Config, read_json, write_json};
 
 use crate::{doctor::Report, harness::*, joining::says};
 
@@ -39,6 +39,22 @@ fn each_route_asks_for_an_owner_before_it_writes_anything() {
     succeeds(dir, &format!("init {gateway} --no-owner"));
     succeeds(dir, "init --config net/nodes/ledger-0/config.toml");
     fails(dir, "owner new net/nodes/gateway-0/owner.key", "on a machine that runs no node");
+}
+
+#[test]
+fn a_list_of_hosts_puts_little_on_the_nodes_keys_and_serves_no_more_than_it_names() {
+    let folder = Folder::new();
+    let dir = folder.path();
+    fs::write(dir.join("hosts"), "10.1.2.3 east ledger*3 gateway*4\ngw.example.net west gateway*4").unwrap();
+    succeeds(dir, "cluster new --hosts hosts --out net --no-owner");
+    let genesis = read_genesis(&dir.join("net/genesis.json")).unwrap();
+    for gateway in &genesis.gateways {
+        assert!(genesis.balances.contains(&(gateway.key, genesis.stake / 10)));
+        let config = Config::load(&dir.join("net/nodes").join(&gateway.name).join("config.toml")).unwrap();
+        let expected = if gateway.address.starts_with("10.") { "10.1.2.3" } else { "0.0.0.0" };
+        assert_eq!([config.api.listen, config.network.listen].map(|listen| listen.ip().to_string()), [expected; 2]);
+        assert!(config.gateway.sponsored_bytes_per_s == 0 && config.api.limits.trusted.is_empty());
+    }
 }
 
 #[test]

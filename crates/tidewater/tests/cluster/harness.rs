@@ -276,7 +276,10 @@ impl Bench {
         let mut plan = Plan::new("test", unix_ms(), rand::random(), placements);
         plan.genesis.block_ms = 1_000;
         edit(&mut plan);
-        plan.charge_fees();
+        plan.charge_fees(plan.genesis.founders_balance());
+        if plan.genesis.terms().fees().is_some() {
+            plan.sponsor_everyone();
+        }
         let cluster = plan.write(folder.path(), folder.path(), PROGRAM.as_ref()).unwrap();
         for node in &cluster.nodes {
             tidewater_node::init(&Config::load(&node.config).unwrap()).unwrap();

@@ -215,7 +215,11 @@ fn plan(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, data_root
         *member = member.with_provider(Some(&format!("provider-{n}")));
     }
     genesis.balances.extend(funded_seed(scenario).map(|seed| (SecretKey::from_seed(seed).public(), genesis.stake)));
-    plan.charge_fees();
+    // That buys 64 TiB at the highest price, so no run ends for want of money.
+    plan.charge_fees(1_000 * plan.genesis.stake);
+    if plan.genesis.terms().fees().is_some() {
+        plan.sponsor_everyone();
+    }
     for node in &mut plan.nodes {
         node.config.network.datagram_bytes = scenario.network.datagram_bytes;
         node.config.log.marks_file = (node.placement.role == Role::Gateway).then(|| MARKS_FILE.into());

@@ -102,7 +102,8 @@ impl Simulation {
         at_once.validate().context("a simulation keeps all its traffic in memory, whatever traffic.stretch_s is")?;
         let draw = load::draw(scenario, 0..u64::MAX, &vec![true; scenario.cluster.gateways]);
         let place = Place { dir: Path::new("."), data_root: None, host: None };
-        let (layout, plan) = Layout::plan(scenario, atlas::place(scenario)?, EPOCH_MS - SLOT_MS, &place)?;
+        let (mut layout, mut plan) = Layout::plan(scenario, atlas::place(scenario)?, EPOCH_MS - SLOT_MS, &place)?;
+        [&mut layout.genesis, &mut plan.genesis].into_iter().for_each(tidewater_sim::keep_draws);
         plan.validate()?;
         let verifier = Arc::new(Verifier::starting_from(Schedule::new(layout.genesis.clone()).with_scheme(&Checksum)));
         let mut world = World::new(&layout, &plan, verifier.clone());

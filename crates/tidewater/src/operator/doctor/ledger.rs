@@ -105,7 +105,13 @@ impl Ledger {
         if let (Some(entry), Some(fees), Some(funds)) =
             (self.entry(&patient.key), self.schedule.newest_terms().fees(), &self.funds)
         {
-            findings.push(super::fees::judge(patient, entry.member.id, fees, funds));
+            findings.push(super::fees::judge(
+                patient,
+                entry.member.id,
+                self.schedule.newest_terms().stake,
+                fees,
+                funds,
+            ));
         }
         if let Some(place) = patient.genesis.ledger.iter().position(|replica| replica.key == patient.key) {
             let status = self.replicas[place].as_ref();
