@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import cache, lru_cache
-from itertools import pairwise
+from itertools import combinations, pairwise
 from typing import NamedTuple
 
 from nacl.exceptions import BadSignatureError
@@ -68,6 +68,38 @@ def seat_caps(rule: Rule, sizes: Counter[str | None], to_share: bool) -> dict[st
     return caps
 
 
+def seat_by_losses(
+    zone: dict[int, str | None], provider: dict[int, str | None], leader: int
+) -> list[int] | None:
+    """Ten witnesses by the rule of version 8, if it finds them. `zone` has the drawn order."""
+    total = len(zone)
+    zones, providers = (
+        [{id for id in names if names[id] == name} for name in set(names.values()) - {None}]
+        for names in (zone, provider)
+    )
+    losses = [lost for lost in zones + providers if total - len(lost) >= quorum(total)]
+    losses += [a | b for a, b in combinations(zones, 2) if 10 * len(a | b) <= 3 * total]
+    others = [id for id in zone if id != leader]
+    sizes, half = Counter(zone.values()), (total + 10) // 2
+    passes = [(True, 3, 3, half), (False, 3, 3, half), (False, 4, 3, half), (False, 4, 4, total)]
+    for skipped in range(10):
+        witnesses: list[int] = []
+        for to_share, with_leader, without, end in passes:
+            for id in (others[skipped:] + others[:skipped])[:end]:
+                alike = sum(zone[w] == zone[id] for w in witnesses)
+                if id in witnesses or (to_share and alike >= 10 * sizes[zone[id]] // total):
+                    continue
+                if all(
+                    len(lost.intersection(witnesses)) < (with_leader if leader in lost else without)
+                    for lost in losses
+                    if id in lost
+                ):
+                    witnesses.append(id)
+                if len(witnesses) == 10:
+                    return witnesses
+    return None
+
+
 def seat(version: int, rule: Rule, order: list[Json], leader: int) -> list[int]:
     """The witnesses among the members in their drawn `order`."""
     seats = rule.witnesses
@@ -76,6 +108,8 @@ def seat(version: int, rule: Rule, order: list[Json], leader: int) -> list[int]:
     for member in order if version >= 7 else []:
         name, at, host = member["zone"].partition("@")
         zone[member["id"]], provider[member["id"]] = name.partition("/")[0], host if at else None
+    if version >= 8 and rule == LARGE and (found := seat_by_losses(zone, provider, leader)):
+        return found
     sizes = Counter(zone.values())
     caps = seat_caps(rule, sizes, to_share=version >= 7)
     provider_caps = seat_caps(rule, Counter(provider.values()), to_share=False)

@@ -8,6 +8,8 @@ export const SLOT_MS = 2000;
 export const LATEST_RULES = 8;
 /** The first version in which a gateway can name its provider, and small zones keep to their share. */
 const PROVIDER_RULES = 7;
+/** The first that seats ten witnesses by the losses that the chain should bear. */
+const LOSS_RULES = 8;
 /** How many witnesses a slot has, and how many of their receipts save a fragment. */
 const RULES = { small: { seats: 7, receipts: 5 }, large: { seats: 10, receipts: 7 } };
 const Ticket = struct({ seed: bytes32, turn: u32, id: u32 });
@@ -90,12 +92,56 @@ function capped(
   return domains;
 }
 
+const wholeZone = ({ zone }: Member) => zone.split(/[@/]/)[0];
+const provider = ({ zone }: Member) => /@(.*)/s.exec(zone)?.[1];
+
+/** Each walk through the order, with the most seats of a loss that includes the leader, and of any other. */
+const LOSS_PASSES = [
+  { keepsToShare: true, withLeader: 3, withoutLeader: 3, stopsHalfway: true },
+  { keepsToShare: false, withLeader: 3, withoutLeader: 3, stopsHalfway: true },
+  { keepsToShare: false, withLeader: 4, withoutLeader: 3, stopsHalfway: true },
+  { keepsToShare: false, withLeader: 4, withoutLeader: 4, stopsHalfway: false },
+];
+
+/** Seats ten witnesses so that no zone, provider or two small zones have over four, and if possible three. */
+function seatByLosses(epoch: Epoch, order: Member[], leader: Member): Member[] | undefined {
+  const [total, { seats }] = [order.length, RULES.large];
+  const parts = (nameOf: (member: Member) => string | undefined) => {
+    const byName = new Map<string | undefined, Set<Member>>();
+    for (const member of order) byName.set(nameOf(member), (byName.get(nameOf(member)) ?? new Set()).add(member));
+    byName.delete(undefined);
+    return (member: Member) => byName.get(nameOf(member)) ?? new Set<Member>();
+  };
+  const [zoneOf, providerOf] = [parts(wholeZone), parts(provider)];
+  const others = order.filter((member) => member !== leader);
+  for (let attempt = 0; attempt < seats; attempt++) {
+    const witnesses: Member[] = [];
+    const seated = (...loss: Set<Member>[]) => witnesses.filter((one) => loss.some((part) => part.has(one))).length;
+    for (const { keepsToShare, withLeader, withoutLeader, stopsHalfway } of LOSS_PASSES) {
+      const isFull = (...loss: Set<Member>[]) =>
+        seated(...loss) >= (loss.some((part) => part.has(leader)) ? withLeader : withoutLeader);
+      for (const member of others.slice(0, stopsHalfway ? Math.floor((total + seats) / 2) : total)) {
+        const zone = zoneOf(member);
+        const isSmallPair = (other: Set<Member>) => other !== zone && 10 * (zone.size + other.size) <= 3 * total;
+        const isRefused =
+          witnesses.includes(member) ||
+          (keepsToShare && seated(zone) >= Math.floor((seats * zone.size) / total)) ||
+          [zone, providerOf(member)].some((part) => total - part.size >= quorum(epoch) && isFull(part)) ||
+          witnesses.map(zoneOf).some((other) => isSmallPair(other) && isFull(zone, other));
+        if (!isRefused && witnesses.push(member) === seats) return witnesses;
+      }
+    }
+    others.push(...others.splice(0, 1));
+  }
+  return undefined;
+}
+
 /** Seats witnesses in the drawn `order`, in passes that each allow a zone or a provider more of them. */
-function seat(version: number, epoch: Epoch, rule: Rule, order: Member[], leader: Member): Member[] {
+function seatByCaps(version: number, epoch: Epoch, rule: Rule, order: Member[], leader: Member): Member[] {
   const [{ seats }, hasProviders] = [rule, version >= PROVIDER_RULES];
   const share = (size: number) => (seats * size) / order.length;
-  const zoneOf = ({ zone }: Member) => (hasProviders ? zone.split(/[@/]/)[0] : zone);
-  const providerOf = ({ zone }: Member) => (hasProviders ? /@(.*)/s.exec(zone)?.[1] : undefined);
+  const zoneOf = (member: Member) => (hasProviders ? wholeZone(member) : member.zone);
+  const providerOf = (member: Member) => (hasProviders ? provider(member) : undefined);
   const zones = capped(epoch, order, rule, zoneOf, (size) => (hasProviders ? Math.ceil(share(size)) : seats));
   const providers = capped(epoch, order, rule, providerOf, () => seats);
 
@@ -133,5 +179,7 @@ export function drawDuty(genesis: Genesis, epoch: Epoch, slot: number): Duty {
   const candidates = drawn(epoch, "witnesses", turn).sort(
     (a, b) => Number(near.includes(a)) - Number(near.includes(b)),
   );
-  return { leader, witnesses: seat(version, epoch, rule, candidates, leader), receipts: rule.receipts };
+  const byLosses = version >= LOSS_RULES && rule === RULES.large ? seatByLosses(epoch, candidates, leader) : undefined;
+  const witnesses = byLosses ?? seatByCaps(version, epoch, rule, candidates, leader);
+  return { leader, witnesses, receipts: rule.receipts };
 }

@@ -74,7 +74,7 @@ pub use record::{Notes, Record, Recovered, Votes};
 pub use refusal::Refusal;
 pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, quorum};
 pub use seal::{MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Report, Seal, SignedSeal};
-pub use seats::PROVIDER_RULES;
+pub use seats::{PROVIDER_RULES, losses::LOSS_RULES};
 pub use slot::Slot;
 pub use terms::{FIRST_NAMED_RULES, LATEST_RULES, OLDEST_RUNNING_RULES, QUEUE_RULES, STAMPED_RULES, Terms};
 pub use transaction::{

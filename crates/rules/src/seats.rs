@@ -1,6 +1,9 @@
 //! Which gateways witness a slot. No zone and no provider gets more seats than the slot can spare, as far as the set allows.
 //!
-//! `journal/providers.md` has the figures.
+//! [`losses`] has the rule of today's large sets. The caps in this file seat small sets, and the slots of earlier versions.
+//! `journal/providers.md` has their figures.
+
+pub(crate) mod losses;
 
 use std::collections::BTreeMap;
 
@@ -13,9 +16,13 @@ pub const PROVIDER_RULES: u32 = 7;
 type Name<'a> = Option<&'a str>;
 
 /// Seats a slot's witnesses in the `order` of its draw, which has every member of the set.
-///
-/// It goes through them in passes, which each allow more seats. The last allows a provider any number, so it fills them all.
 pub(crate) fn fill(version: u32, rule: WitnessRule, order: &[&Member], leader: GatewayId) -> Witnesses {
+    let has_losses = version >= losses::LOSS_RULES && rule == WitnessRule::LARGE;
+    has_losses.then(|| losses::fill(order, leader)).flatten().unwrap_or_else(|| by_caps(version, rule, order, leader))
+}
+
+/// Goes through the members in passes, which each allow more seats. The last allows a provider any number, so it fills them all.
+fn by_caps(version: u32, rule: WitnessRule, order: &[&Member], leader: GatewayId) -> Witnesses {
     let (seats, members, has_providers) = (rule.witnesses, order.len(), version >= PROVIDER_RULES);
     let mut zones = Domains::of(order, |member| Some(if has_providers { member.whole_zone() } else { &member.zone }));
     let mut providers = Domains::of(order, |member| member.provider().filter(|_| has_providers));
@@ -54,7 +61,8 @@ pub(crate) fn fill(version: u32, rule: WitnessRule, order: &[&Member], leader: G
 
 /// Gateways that may fail together.
 struct Domain {
-    is_named: bool,
+    /// Whether it has a name, and its loss leaves a quorum.
+    is_bearable: bool,
     size: usize,
     cap: usize,
     seated: usize,
@@ -73,11 +81,14 @@ impl Domains {
         let (mut places, mut all, mut by_member) = (BTreeMap::new(), Vec::new(), Vec::new());
         for name in order.iter().map(|member| name_of(member)) {
             let place = *places.entry(name).or_insert_with(|| {
-                all.push(Domain { is_named: name.is_some(), size: 0, cap: 0, seated: 0 });
+                all.push(Domain { is_bearable: name.is_some(), size: 0, cap: 0, seated: 0 });
                 all.len() - 1
             });
             all[place].size += 1;
             by_member.push(place);
+        }
+        for domain in &mut all {
+            domain.is_bearable &= order.len() - domain.size >= quorum(order.len());
         }
         Domains { all, by_member }
     }
@@ -97,8 +108,7 @@ impl Domains {
         let offer = |domain: &Domain| domain.size * (members + rule.witnesses);
         let room = |domain: &Domain| domain.cap * 2 * members;
         for domain in &mut *domains {
-            let is_capped = domain.is_named && members - domain.size >= quorum(members);
-            domain.cap = if is_capped { rule.spare().min(most(domain.size)) } else { rule.witnesses };
+            domain.cap = if domain.is_bearable { rule.spare().min(most(domain.size)) } else { rule.witnesses };
         }
         let is_held_back = |domain: &Domain| domain.cap < rule.witnesses && offer(domain) > room(domain);
         let Some(spared) = domains.iter().position(is_held_back) else { return };

@@ -26,7 +26,11 @@ pub fn bridged_genesis() -> Genesis {
 }
 
 fn bridged() -> Arc<World> {
-    let world = World::of(bridged_genesis());
+    bridged_on(bridged_genesis())
+}
+
+fn bridged_on(genesis: Genesis) -> Arc<World> {
+    let world = World::of(genesis);
     world.leave_genesis_epoch();
     world.settle();
     world
@@ -126,7 +130,7 @@ async fn a_withdrawal_counts_as_paid_only_on_a_blocks_word() {
 
 #[tokio::test]
 async fn vectors() {
-    let world = bridged();
+    let world = bridged_on(Genesis { version: tidewater_rules::MONEY_RULES, ..bridged_genesis() });
     let (id, nonce) = (OrderId { since: 0, random: u64::MAX - 1 }, 0);
     let request = Request::named_order(&world.chain, &user(), id, nonce, deposit(1 << 56));
     world.apply(request.clone()).unwrap();

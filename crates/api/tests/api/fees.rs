@@ -11,7 +11,7 @@ use crate::{
 
 #[tokio::test]
 async fn vectors() {
-    let mut genesis = genesis();
+    let mut genesis = tidewater_rules::Genesis { version: tidewater_rules::MONEY_RULES, ..genesis() };
     genesis.charge_fees(1 << 55);
     let world = World::of(genesis.clone());
     let (fragment, _) = world.save(&world.transactions(3, 100_000));

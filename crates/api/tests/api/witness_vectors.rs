@@ -81,7 +81,15 @@ fn draw() {
         with_providers(&[1, 1, 1, 1, 1, 1, 1, 1, 3, 3, 4, 4, 4, 4], "aaaaaaaaaaaaa"),
         with_providers(&[13, 5, 5, 3, 2], ""),
     ];
-    let chains = chains.chain(later).chain(hosted);
+    let lopsided = [
+        with_providers(&[12, 12, 4, 4], ""),
+        with_providers(&[14, 14, 2, 2], "aabbbbbbbbbbbbaaccccccccccccaaaa"),
+        with_providers(&[4, 3, 3, 3, 3, 3, 3], ""),
+        with_providers(&[4, 4, 3], "abcabcabc"),
+    ];
+    let by_losses =
+        hosted.clone().into_iter().chain(lopsided).map(|genesis| Genesis { version: LOSS_RULES, ..genesis });
+    let chains = chains.chain(later).chain(hosted).chain(by_losses);
     pin("draw.json", json!({ "sets": chains.map(case).collect::<Vec<_>>() }));
 }
 

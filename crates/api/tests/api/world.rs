@@ -287,7 +287,7 @@ impl World {
         // The vectors pin the epochs of the older seal, which leaves the large zone whole.
         let entropy = Hash::of(&inner.time_ms.to_le_bytes());
         let seal = match inner.schedule.genesis().version {
-            LATEST_RULES => Command::EndBlock { entropy },
+            7.. => Command::EndBlock { entropy },
             _ => Command::EndBlockWithoutTrialDraw { entropy },
         };
         let Outcome::Sealed(sealed) = inner.state.apply(seal, inner.time_ms).unwrap() else { panic!("no block") };

@@ -74,7 +74,11 @@ impl World {
     }
 
     pub fn terms_with(&self, money: &Money) -> Terms {
-        Terms { rules: 7, extension: money.to_extension(), ..self.schedule().newest_terms() }
+        Terms {
+            rules: tidewater_rules::LATEST_RULES,
+            extension: money.to_extension(),
+            ..self.schedule().newest_terms()
+        }
     }
 
     pub fn page(&self, query: Query) -> tidewater_inbox::Page {

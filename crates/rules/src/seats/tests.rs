@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::{Damage, Draw, Duty, Epoch, Exposure, FailureDomain, Genesis, Hash, SecretKey, Slot};
+use crate::{Damage, Draw, Duty, Epoch, Exposure, FailureDomain, Genesis, Hash, LOSS_RULES, SecretKey, Slot};
 
 /// An epoch whose members are in these zones.
 fn epoch(zones: impl Iterator<Item = String>, seed: u64, slots: u64) -> Epoch {
@@ -71,13 +71,89 @@ fn a_provider_or_two_zones_with_30_percent_never_take_the_seals_that_a_takeover_
     }
 }
 
+/// A set of `size` with a few large zones and providers and some tiny ones, which is where caps conflict.
+fn lopsided(seed: u64, size: usize) -> impl Iterator<Item = String> {
+    let below = move |bound: usize, of: (u8, usize)| usize::from(Hash::tagged("test", &(seed, of)).0[0]) % bound;
+    let weighted = move |kind: u8, kinds: usize, draw: usize| {
+        let weights = Vec::from_iter((0..kinds).map(|at| [1, 2, 4, 8, 12, 14][below(6, (kind, at))]));
+        let tickets = Vec::from_iter(weights.iter().zip(0..).flat_map(|(weight, at)| vec![at; *weight]));
+        tickets[below(tickets.len(), (kind + 1, draw))]
+    };
+    let (zones, providers, mixed) = (3 + below(6, (0, 0)), 2 + below(6, (1, 0)), [1, 2, 50][below(3, (2, 0))]);
+    (0..size).map(move |id| {
+        let zone: usize = weighted(10, zones, id);
+        match weighted(20, providers, zone * mixed + below(mixed, (3, id))) {
+            0 => format!("{zone}"),
+            provider => format!("{zone}@{provider}"),
+        }
+    })
+}
+
+/// The least share of the slots, in percent, that save after a loss of up to 30% of the set, and after a larger one that leaves a quorum.
+/// No loss may take the seals of a takeover.
+fn least_saving_shares(epoch: &Epoch, duties: &[Duty]) -> Result<[usize; 2], String> {
+    let members = |is_in: &dyn Fn(&Member) -> bool| {
+        BTreeSet::from_iter(epoch.members.iter().filter(|member| is_in(member)).map(|member| member.id))
+    };
+    let zones = BTreeSet::from_iter(epoch.members.iter().map(|of| members(&|m| m.whole_zone() == of.whole_zone())));
+    let providers =
+        epoch.members.iter().filter_map(Member::provider).map(|name| members(&|m| m.provider() == Some(name)));
+    let is_large = |lost: &BTreeSet<_>| 10 * lost.len() > 3 * epoch.members.len();
+    let pairs = zones.iter().flat_map(|one| zones.iter().map(move |other| one | other)).filter(|lost| !is_large(lost));
+    let mut least = [100; 2];
+    for lost in BTreeSet::from_iter(pairs.chain(providers).chain(zones.clone())) {
+        let left = |duty: &Duty| duty.witnesses.iter().filter(|id| !lost.contains(*id)).count();
+        if epoch.members.len() - lost.len() < epoch.quorum() {
+            continue;
+        } else if duties.iter().any(|duty| left(duty) < duty.rule.seals) {
+            return Err(format!("no takeover without {lost:?}"));
+        }
+        let saving = duties.iter().filter(|duty| !lost.contains(&duty.leader) && left(duty) >= duty.rule.receipts);
+        let least = &mut least[usize::from(is_large(&lost))];
+        *least = (100 * saving.count() / duties.len()).min(*least);
+    }
+    Ok(least)
+}
+
+#[test]
+fn any_set_bears_each_loss_and_keeps_slots_that_save() {
+    let two_small_zones = epoch((0..64).map(|id| format!("{}", id % 2 + id / 48 * 2)), 0, 256);
+    let across = |id| match id {
+        0..48 => format!("{0}@{0}", id % 2),
+        _ => format!("{}@across", id % 4),
+    };
+    let random = (0..400).map(|seed| epoch(lopsided(seed, [64, 64, 20, 33, 11][seed as usize % 5]), seed, 256));
+    let mut failed_before = 0;
+    for epoch in [two_small_zones, epoch((0..64).map(across), 0, 256)].into_iter().chain(random) {
+        let bears = |version| match least_saving_shares(&epoch, &duties(version, &epoch))? {
+            [small, large] if small >= 33 && large >= 3 => Ok(()),
+            shares => Err(format!("only {shares:?} percent of the slots save")),
+        };
+        assert_eq!(bears(LOSS_RULES), Ok(()), "{:?}", Vec::from_iter(epoch.members.iter().map(|member| &member.zone)));
+        failed_before += usize::from(bears(LOSS_RULES - 1).is_err());
+    }
+    assert!(failed_before >= 20, "only {failed_before} of these sets were ever at risk");
+}
+
+#[test]
+fn no_gateway_witnesses_most_slots_by_its_labels() {
+    for seed in 0..100 {
+        let epoch = epoch(lopsided(seed, 64), seed, 256);
+        let duties = duties(LOSS_RULES, &epoch);
+        let seats = |id| duties.iter().filter(|duty| duty.witnesses.contains(&id)).count();
+        assert!(10 * (0..64).map(seats).max().unwrap() <= 7 * duties.len(), "{seed}");
+    }
+}
+
 #[test]
 fn every_set_fills_its_seats() {
     for (seed, size) in
         (0..12).flat_map(|seed| (8..=40).chain([64, 256]).map(move |size| (100 * size as u64 + seed, size)))
     {
         let epoch = epoch(random_zones(seed, size, 1 + seed as usize % 4), seed, 16);
-        for Duty { leader, witnesses, rule } in duties(PROVIDER_RULES, &epoch) {
+        for Duty { leader, witnesses, rule } in
+            [PROVIDER_RULES, LOSS_RULES].map(|version| duties(version, &epoch)).concat()
+        {
             assert!(!witnesses.contains(&leader) && BTreeSet::from_iter(witnesses).len() == rule.witnesses, "{seed}");
         }
     }
@@ -88,6 +164,7 @@ fn four_even_zones_with_one_provider_or_none_draw_as_before() {
     for provider in ["", "@one"] {
         let epoch = epoch((0..64).map(|id| format!("{}{provider}", id % 4)), 0, 128);
         assert_eq!(duties(PROVIDER_RULES, &epoch), duties(PROVIDER_RULES - 1, &epoch));
+        assert_eq!(duties(LOSS_RULES, &epoch), duties(PROVIDER_RULES, &epoch));
     }
 }
 
@@ -105,6 +182,9 @@ fn a_set_knows_which_losses_it_cannot_bear() {
         exposures(7, |id| format!("{}", id.min(33))),
         [(FailureDomain::Zone("33".into()), 31, Damage::NoQuorum)]
     );
+    let small_zones = FailureDomain::Zones("2".into(), "3".into());
+    assert_eq!(exposures(7, |id| format!("{}", id % 2 + id / 48 * 2)), [(small_zones, 16, Damage::NoSlotRuns)]);
+    assert_eq!(exposures(8, |id| format!("{}", id % 2 + id / 48 * 2)), []);
     // The two other zones have three seats each, which leaves four to the provider.
     let forced = exposures(7, |id| if id < 28 { format!("{}@a", id % 2) } else { format!("{}", 2 + id % 2) });
     assert_eq!(forced, [(provider("a"), 28, Damage::NoSlotRuns)]);

@@ -29,6 +29,7 @@ fn words(Exposure { domain, gateways, damage }: &Exposure) -> String {
     let domain = match domain {
         FailureDomain::Provider(name) => format!("the provider {name}"),
         FailureDomain::Zone(name) => format!("the zone {name}"),
+        FailureDomain::Zones(first, second) => format!("the zones {first} and {second} together"),
     };
     let effect = match damage {
         Damage::NoQuorum => "no quorum is left".into(),
