@@ -25,8 +25,8 @@ fn a_new_cluster_has_the_zones_that_were_meant_and_a_key_that_can_pay_stakes() {
     let genesis = read_genesis(&folder.path().join("genesis.json")).unwrap();
     assert!(genesis.gateways.iter().all(|gateway| ["East", "west"].contains(&&*gateway.zone)));
     let funded = keys::load(&folder.path().join("funded.key")).unwrap().public();
-    let keys = [funded].into_iter().chain(genesis.gateways.iter().map(|gateway| gateway.key));
-    assert_eq!(genesis.balances, Vec::from_iter(keys.map(|key| (key, 1_000 * genesis.stake))));
+    let founders = genesis.gateways.iter().map(|gateway| (gateway.key, genesis.stake / 10));
+    assert_eq!(genesis.balances, Vec::from_iter([(funded, 1_000 * genesis.stake)].into_iter().chain(founders)));
 }
 
 #[test]
