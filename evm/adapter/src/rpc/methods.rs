@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_consensus::Transaction;
-use alloy_eips::BlockId;
+use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, Bytes, U64, U128, keccak256};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{json, value::to_raw_value};
@@ -14,6 +14,7 @@ use crate::{
     engine::NO_PARAMS,
     error::RpcError,
     pool::{Pool, Ticket},
+    query::{Query, is_for_gas},
     reader::{PATIENCE, Reader},
 };
 
@@ -49,7 +50,7 @@ const OF_THE_CHAIN: [&str; 26] = [
     "eth_newFilter",
 ];
 const RECEIPT_WAIT_MS: u64 = 30_000;
-/// How long a read waits for the engine to run what has got its hash. Libraries that find no receipt ask again only after 4 s.
+/// How long a read waits for the engine before it says that it has found nothing. Libraries then ask again only after 4 s.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
 /// How long it waits for what another adapter may have saved.
 const CATCH_UP_TIME: Duration = Duration::from_millis(250);
@@ -67,12 +68,8 @@ impl Methods {
             "eth_sendRawTransactionSync" => {
                 self.send_for_receipt(param(params, 0)?, param(params, 1)?, holds_up_reads).await
             }
-            "eth_getTransactionCount" if param(params, 1) == Ok(BlockId::pending()) => {
-                reply(U64::from(self.pool.next_nonce(param(params, 0)?).await?))
-            }
             "eth_getTransactionByHash" => self.transaction(param(params, 0)?).await,
             "eth_getTransactionReceipt" => self.poll_receipt(param(params, 0)?).await,
-            "eth_createAccessList" | "eth_estimateGas" => self.estimate(method, params).await,
             "eth_getFilterChanges" => reply(self.reader.poll(param(params, 0)?).await?),
             "eth_accounts" => reply(NO_PARAMS),
             "eth_syncing" => self.syncing().await,
@@ -80,12 +77,57 @@ impl Methods {
                 let found = self.preconfirmations.find(param(params, 0)?, &self.pool).await;
                 reply(found.map_err(RpcError::unavailable)?)
             }
-            _ => {
-                if params.iter().any(|param| param.get() == r#""pending""#) {
-                    self.drain().await;
-                }
-                reply(self.pass(method, params).await?)
+            _ => self.query(method, params).await,
+        }
+    }
+
+    async fn query(&self, method: &str, given: &[Raw]) -> Result<Raw, RpcError> {
+        let params = (0..given.len()).map(|place| param(given, place)).collect::<Result<_, _>>()?;
+        let Query { params, blocks } = Query::parse(method, params)?;
+        let is_pending = blocks.contains(&BlockNumberOrTag::Pending);
+        if method == "eth_getTransactionCount" && is_pending {
+            return reply(U64::from(self.pool.next_nonce(param(given, 0)?).await?));
+        }
+        // A filter's blocks may lie ahead.
+        if method != "eth_newFilter" {
+            for block in &blocks {
+                self.await_block(*block).await?;
             }
+        }
+        let answer = match method {
+            "eth_call" | "eth_getBalance" | "eth_getCode" | "eth_getStorageAt" | "eth_getTransactionCount"
+                if blocks == [BlockNumberOrTag::Latest] =>
+            {
+                self.reader.read_latest_state(method, params).await
+            }
+            "eth_newBlockFilter" | "eth_newFilter" => self.reader.install(method, params).await,
+            _ => match self.pass(method, &params).await {
+                // The call may need one that another adapter has only just given a hash, as a swap needs its approval.
+                Err(error) if is_for_gas(method) && is_pending && !error.is_passing() => {
+                    self.drain_all().await;
+                    self.pass(method, &params).await
+                }
+                answer => answer,
+            },
+        };
+        reply(answer?)
+    }
+
+    /// Waits until the engine has what a block's name promises.
+    async fn await_block(&self, block: BlockNumberOrTag) -> Result<(), RpcError> {
+        match block {
+            BlockNumberOrTag::Pending => {
+                timeout(PATIENCE, self.reader.heads.drained()).await.map_err(|_| RpcError::behind())
+            }
+            BlockNumberOrTag::Number(number) => {
+                let open = async || self.reader.head().await.map(|head| head.number + 1);
+                if number > open().await? {
+                    // It may be from a receipt that another adapter has given.
+                    self.drain_all().await;
+                }
+                if number == open().await? { self.reader.await_close(number).await } else { Ok(()) }
+            }
+            _ => Ok(()),
         }
     }
 
@@ -112,17 +154,6 @@ impl Methods {
             found = self.pass("eth_getTransactionReceipt", [hash]).await?;
         }
         reply(found)
-    }
-
-    /// The call may need one that has only just got its hash, as a swap needs its approval.
-    async fn estimate(&self, method: &str, params: &[Raw]) -> Result<Raw, RpcError> {
-        self.drain().await;
-        let mut answer = self.pass(method, params).await;
-        if answer.as_ref().is_err_and(|error| error.code != RpcError::UNAVAILABLE) {
-            self.drain_all().await;
-            answer = self.pass(method, params).await;
-        }
-        reply(answer?)
     }
 
     async fn pass(&self, method: &str, params: impl Serialize) -> Result<Option<Raw>, RpcError> {
@@ -160,31 +191,52 @@ impl Methods {
     }
 
     /// Waits until the log shows the entry, since only there can one see that no other adapter's has taken its nonce.
-    async fn saved(&self, hash: B256, ticket: Option<Ticket>) -> Result<(), RpcError> {
+    async fn saved(&self, raw: &Bytes, hash: B256, ticket: Option<Ticket>) -> Result<(), RpcError> {
         let Some(ticket) = ticket else { return Ok(()) };
-        let waiting = self.reader.unless_hung(Instant::now() + PATIENCE, async { Ok(ticket.wait().await) });
+        let waiting = self.reader.unless_hung(Instant::now() + PATIENCE, async { Ok(self.outcome(raw, ticket).await) });
         let unknown =
             |why| RpcError::unavailable(format_args!("not known as saved, but it may run; send it again: {why}"));
         match waiting.await.map_err(unknown)? {
             Err(taken) if taken.code == RpcError::REFUSED && self.reader.block_of(hash).await?.is_some() => Ok(()),
-            outcome => outcome.clone(),
+            outcome => outcome,
+        }
+    }
+
+    /// Follows a transaction through new entries, as long as only their predecessors fail.
+    async fn outcome(&self, raw: &Bytes, mut ticket: Ticket) -> Result<(), RpcError> {
+        let mut deadline = None;
+        loop {
+            let outcome = ticket.wait().await.clone();
+            let deadline = *deadline.get_or_insert(Instant::now() + PATIENCE);
+            if outcome.as_ref().err().is_none_or(|why| *why != RpcError::predecessor_failed())
+                || Instant::now() > deadline
+            {
+                return outcome;
+            }
+            ticket = match self.pool.submit_again(raw, deadline).await {
+                Ok(ticket) => ticket,
+                // The first entry may yet be ordered, so this is no refusal.
+                Err(why) => {
+                    return self.reader.block_of(keccak256(raw)).await?.map(drop).ok_or(RpcError::not_saved(why));
+                }
+            };
         }
     }
 
     async fn send(&self, raw: &Bytes, holds_up_reads: bool) -> Result<B256, RpcError> {
         let hash = keccak256(raw);
-        self.saved(hash, self.submit(raw, holds_up_reads).await?).await.map(|()| hash)
+        self.saved(raw, hash, self.submit(raw, holds_up_reads).await?).await.map(|()| hash)
     }
 
     async fn send_for_receipt(&self, raw: Bytes, wait_ms: Option<U64>, holds_up_reads: bool) -> Result<Raw, RpcError> {
         let wait_ms = wait_ms.map(|ms| ms.to()).filter(|ms| (1..RECEIPT_WAIT_MS).contains(ms));
         let deadline = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(RECEIPT_WAIT_MS));
         let (hash, ticket) = (keccak256(&raw), self.submit(&raw, holds_up_reads).await?);
-        timeout_at(deadline, self.receipt(hash, ticket)).await.map_err(|_| RpcError::no_receipt_yet(hash))?
+        timeout_at(deadline, self.receipt(&raw, hash, ticket)).await.map_err(|_| RpcError::no_receipt_yet(hash))?
     }
 
-    async fn receipt(&self, hash: B256, ticket: Option<Ticket>) -> Result<Raw, RpcError> {
-        self.saved(hash, ticket).await?;
+    async fn receipt(&self, raw: &Bytes, hash: B256, ticket: Option<Ticket>) -> Result<Raw, RpcError> {
+        self.saved(raw, hash, ticket).await?;
         let mut heads = self.reader.heads.clone();
         heads.drained().await;
         loop {
@@ -206,6 +258,8 @@ impl Methods {
 
     /// A wallet takes `null` to mean that the transaction will not run.
     async fn transaction(&self, hash: B256) -> Result<Raw, RpcError> {
+        // While the engine is behind, so is the pool.
+        self.reader.head().await?;
         // The pool comes first, since a transaction leaves it only when the engine has it.
         let look =
             async || Ok::<_, RpcError>((self.pool.get(&hash), self.pass("eth_getTransactionByHash", [hash]).await?));
