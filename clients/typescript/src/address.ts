@@ -16,7 +16,16 @@ export function withoutPassword(node: string): string {
   return node.replace(/^([^/]*\/\/)?[^/?#]*@/, "$1");
 }
 
-/** The form for messages. */
+/** An `@` after the host may end a password, which has passed for a host and a path. */
+export function isUsable(node: string): boolean {
+  if (!URL.canParse(node) || !/^https?:/.test(node)) return false;
+  const { pathname, hash } = new URL(node);
+  return !(pathname + hash).includes("@");
+}
+
+/** The form for messages, also of a URL that does not parse. An `@` after a `?` may end a password or lie in a query. */
 export function withoutSecrets(node: string): string {
-  return withoutPassword(node).replace(/\?.*/s, "");
+  const [scheme = ""] = /^https?:\/\//.exec(node) ?? [];
+  const end = node.includes("?") ? node.indexOf("?") : node.length;
+  return scheme + node.slice(Math.max(scheme.length, node.lastIndexOf("@") + 1), end);
 }

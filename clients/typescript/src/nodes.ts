@@ -1,4 +1,4 @@
-import { withoutSecrets } from "./address.js";
+import { isUsable, withoutSecrets } from "./address.js";
 import { NoAnswerError, NodeError } from "./errors.js";
 import { Peer } from "./peer.js";
 import { Ranking } from "./ranking.js";
@@ -46,8 +46,6 @@ export function shared(patience: Patience): () => Patience {
   return () => ({ ...patience, timeoutMs: Math.max(0, patience.timeoutMs - (performance.now() - began)) });
 }
 
-const isHttp = (url: string): boolean => URL.canParse(url) && /^https?:/.test(url);
-
 /** Failover among nodes, none of which is trusted. */
 export class Nodes {
   #urls: readonly string[];
@@ -60,14 +58,14 @@ export class Nodes {
   ) {
     this.#urls = [...new Set(urls)];
     this.#ranking = new Ranking(this.#urls);
-    const bad = this.#urls.find((url) => !isHttp(url));
+    const bad = this.#urls.find((url) => !isUsable(url));
     if (bad !== undefined) throw new TypeError(`${JSON.stringify(withoutSecrets(bad))} is not an http or https URL`);
     if (urls.length === 0) throw new TypeError("a client needs at least one node");
   }
 
   /** From a random one on. A malformed URL is its gateway's mistake, and is left out. */
   static ofGateways(gateways: readonly { api: string }[], verifier: Verifier): Nodes {
-    const urls = gateways.map(({ api }) => api).filter(isHttp);
+    const urls = gateways.map(({ api }) => api).filter(isUsable);
     const turn = Math.floor(Math.random() * urls.length);
     return new Nodes([...urls.slice(turn), ...urls.slice(0, turn)], verifier);
   }

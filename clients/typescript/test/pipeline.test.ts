@@ -227,3 +227,9 @@ test("a URL's credentials go with every request, and into no message", async (t)
   const isDiscreet = (error: unknown) => error instanceof UnconfirmedError && !error.message.includes("cret");
   await assert.rejects(client.send(user, "x", { timeoutMs: 200 }), isDiscreet);
 });
+
+test("a malformed URL's password goes into no message", () => {
+  const isDiscreet = (error: unknown) => error instanceof TypeError && !/alice|cret/.test(inspect(error));
+  for (const password of ["secret/secret", "secret#secret", "secret?secret", "12/secret", "a@b/secret"])
+    assert.throws(() => new Client(genesis, [`https://alice:${password}@gw.invalid`]), isDiscreet);
+});

@@ -52,6 +52,10 @@ impl Address {
         if uri.port().is_none() && uri.authority().is_some_and(|authority| !authority.as_str().ends_with(host)) {
             return Err(bad("expected http://HOST:PORT"));
         }
+        // What stands before it may be a password, which has passed for a host and a path.
+        if uri.path().contains('@') || url.split_once('#').is_some_and(|(_, fragment)| fragment.contains('@')) {
+            return Err(bad("a `/` or `#` in a password, and an `@` in a path, must be percent-encoded"));
+        }
         let authority = format!("{host}:{}", uri.port_u16().unwrap_or(if secure { 443 } else { 80 }));
         let trust = match secure {
             true => SYSTEM_TRUST

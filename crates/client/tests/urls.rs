@@ -21,3 +21,11 @@ fn the_error_shows_no_part_of_a_password_or_a_query() {
         assert!(!error.contains("secret"), "{error}");
     }
 }
+
+#[test]
+fn a_password_that_would_pass_for_a_port_and_a_path_is_refused_and_not_printed() {
+    for password in ["12/secret", "12#secret", "a@b/secret"] {
+        let error = tidewater_client::Rpc::new(&format!("http://alice:{password}@gw.invalid")).err().unwrap();
+        assert!(!error.to_string().contains("secret"), "{error}");
+    }
+}

@@ -212,7 +212,9 @@ pub struct Signals {
 
 impl Signals {
     pub fn listen() -> Result<Signals> {
-        Ok(Signals { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
+        let (interrupt, terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        crate::first_process::leave_signals_to_command();
+        Ok(Signals { interrupt, terminate })
     }
 
     pub async fn next(&mut self) -> Signal {

@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
-use tidewater_client::{Client, Level, Preconfirmation, Verifier, keys, read_genesis};
+use tidewater_client::{Client, Level, Preconfirmation, Rpc, Transaction, Verifier, keys, read_genesis};
 
 pub use self::payload::Payload;
 
@@ -114,6 +114,18 @@ impl Network {
         let (genesis, mut urls) = (read_genesis(&self.genesis)?, self.node.clone());
         urls.extend(Client::gateway_urls(&genesis).filter(|_| self.failover).map(String::from));
         Ok(Client::new(genesis, urls)?)
+    }
+
+    /// The command that settles whether `transaction` went through, in backquotes. It leaves out the URLs' credentials.
+    fn outcome_command(&self, transaction: &Transaction) -> String {
+        let mut words = format!("tidewater outcome {} --expiry {}", transaction.id(), transaction.fields().expiry());
+        let urls = self.node.iter().filter_map(|url| Some(("--node", Rpc::new(url).ok()?.url())));
+        for (option, value) in urls.chain([("--genesis", self.genesis.display().to_string())]) {
+            words += &format!(" {option} {}", shlex::try_quote(&value).unwrap_or_default());
+        }
+        let failover = if self.failover { " --failover" } else { "" };
+        let has_credentials = self.node.iter().any(|url| url.contains(['@', '?']));
+        format!("`{words}{failover}`{}", if has_credentials { ", with your credentials in the URL" } else { "" })
     }
 }
 

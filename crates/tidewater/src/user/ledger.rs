@@ -57,9 +57,8 @@ impl Claim {
             Fate::Settled => bail!("the promise was kept, so there is nothing to claim"),
             Fate::Lost => bail!(
                 "the promise was broken, and no stake is open to a claim; a later slashing of its leader can open one\n\
-                 The transaction may have been ordered again: `tidewater outcome {} --expiry {}` tells.",
-                transaction.id(),
-                transaction.fields().expiry()
+                 The transaction may have been ordered again. To find out, run {}.",
+                self.network.outcome_command(&transaction)
             ),
             fate @ Fate::Claimed { gateway, closes_height }
                 if !self.no_wait && !client.is_late(closes_height).await? =>

@@ -59,9 +59,9 @@ impl Send {
             }
             None => client.sign(&key, nonce, &payload).await.context("nothing was sent")?,
         };
-        let (id, expiry) = (transaction.id(), transaction.fields().expiry());
+        let id = transaction.id();
         let doubt = |why: &dyn Display| {
-            anyhow!("{why}\nSending again could pay twice. First run `tidewater outcome {id} --expiry {expiry}`.")
+            anyhow!("{why}\nSending again could pay twice. First run {}.", self.network.outcome_command(&transaction))
         };
         let submitted = until_interrupted(async { Ok(client.submit_new(&transaction, level).await) }).await?;
         let show = async |promise| print(&self.output, &client.preconfirmation(promise, Some(&transaction)).await?);

@@ -4,12 +4,14 @@ use std::{
     collections::BTreeSet,
     fs,
     io::{BufRead, BufReader, Read, Write},
-    process::{Child, Stdio},
+    process::{Child, Command, Stdio},
 };
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tidewater_client::{SecretKey, Transaction, read_genesis};
 use tidewater_node::Role;
+use tidewater_rules::Slot;
 
 use crate::harness::*;
 
@@ -108,4 +110,29 @@ async fn every_line_gets_one_answer_and_a_bad_one_spoils_no_other() {
     assert_eq!([&answer["status"], &answer["transaction"]], [&json!("unknown"), &prepared["transaction"]]);
     let _input = child.stdin.take();
     assert!(!child.wait().unwrap().success());
+}
+
+#[test]
+fn the_first_process_of_a_container_answers_what_it_has_sent_before_a_signal_ends_it() {
+    let (folder, genesis) =
+        (tempfile::tempdir().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/genesis.json"));
+    succeeds(folder.path(), "key new user.key");
+    let chain = read_genesis(genesis.as_ref()).unwrap().chain();
+    let sent = Transaction::sign(&chain, &SecretKey::from_seed([1; 32]), 0, Slot(9), &[0; 128 << 10]).unwrap();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("send --pipe --timeout 600 --key user.key --node {} --genesis", silent.local_addr().unwrap());
+    let mut container = Command::new("unshare");
+    container.args(["--map-root-user", "--pid", "--kill-child", PROGRAM]).args(line.split(' ')).arg(genesis);
+    let mut container = container.current_dir(&folder).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut input = container.stdin.take().unwrap();
+    writeln!(input, "{}", json!({ "transaction": hex::encode(sent.bytes()) })).unwrap();
+    let _connection = silent.accept().unwrap();
+    let first = fs::read_to_string(format!("/proc/{0}/task/{0}/children", container.id())).unwrap();
+    kill_process(Pid::from_raw(first.trim().parse().unwrap()).unwrap(), Signal::TERM).unwrap();
+    let output = container.wait_with_output().unwrap();
+    let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(
+        (output.status.code(), &answer["status"], &answer["id"]),
+        (Some(1), &json!("unknown"), &json!(sent.id()))
+    );
 }

@@ -179,6 +179,7 @@ async fn a_send_that_is_refused_or_interrupted_says_how_to_learn_its_outcome() {
         let bytes = hex::decode(call["params"]["transaction"].as_str().unwrap()).unwrap();
         let (sent, said) = (Transaction::parse(bytes.into()).unwrap(), fs::read_to_string(dir.join("said")).unwrap());
         let advice = format!("tidewater outcome {} --expiry {}", sent.id(), sent.fields().expiry());
+        let advice = format!("`{advice} --node http://{node} --genesis genesis.json`");
         assert!(said.contains(&advice), "after {interrupt:?}: {said}");
     }
 }
