@@ -36,6 +36,8 @@ import {
   verifyPreconfirmation,
 } from "./preconfirmation.js";
 import { type AsOf, Recency } from "./recency.js";
+import { backOff, setbackOf } from "./retry.js";
+import { Searches } from "./search.js";
 import { standing, verdict } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { isTimeout, promptly, sleep, within } from "./time.js";
@@ -53,6 +55,8 @@ import { Window } from "./window.js";
 const TIMEOUT_MS = { call: 10_000, wait: 120_000, claim: 600_000 };
 const HEDGE_MS = 1000;
 const POLL_MS = 5000;
+/** The least time between two polls of one wait. */
+const PAUSE_MS = 100;
 /** A report that finds a culprit shows within this many blocks. */
 const REPORT_BLOCKS = 3;
 /** More would bring a request near its limit. A node needs no backing to gather the evidence of a fate. */
@@ -141,7 +145,10 @@ export class Client {
   readonly #clock: Clock;
   readonly #recency: Recency;
   readonly #teller: Teller;
-  readonly #waits = { final: new Waits(), settled: new Waits() };
+  readonly #fetchPaths = (indexes: number[]) =>
+    this.#nodes.askFirst(new AbortController().signal, (peer) => peer.settledPromises(indexes));
+  readonly #waits = { final: new Waits(this.#fetchPaths), settled: new Waits(this.#fetchPaths) };
+  readonly #searches = new Searches();
   readonly #pipelines = { signed: new Map<string, Pipeline>(), saved: new Map<string, Pipeline>() };
 
   /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
@@ -229,17 +236,17 @@ export class Client {
     const { bytes } = transaction;
     const level = Level.read(options.wait ?? "saved");
     const wait = level === "signed" ? level : "saved";
-    const sendingMs = uploadMs(2 * bytes.length);
-    const attempt = sendingMs > 0 ? uploader(transaction, wait) : (peer: Peer) => this.#offer(peer, transaction, wait);
-    const lone = {
-      attempt: (peer: Peer) => new Pipeline(peer.url, this.verifier, wait).offer(peer, transaction),
-      hasWon: (url: string) => this.#pipelines.saved.get(url)?.doubt(),
-    };
-    // A second copy of a large transaction would split a slow line.
-    const isHedged = wait === "saved" && sendingMs === 0;
-    const asked = isHedged
-      ? this.#nodes.send(left(), attempt, lone)
-      : this.#nodes.ask({ ...left(), uploadMs: sendingMs }, attempt);
+    const upload = uploadMs(2 * bytes.length) > 0 ? uploader(transaction, wait) : undefined;
+    const offer = (peer: Peer, needsNewConnection: boolean) =>
+      needsNewConnection
+        ? new Pipeline(peer.url, this.verifier, wait).offer(peer, transaction)
+        : this.#offer(peer, transaction, wait);
+    const asked = this.#nodes.send(left(), {
+      bytes: bytes.length,
+      isHedged: wait === "saved",
+      attempt: upload ?? offer,
+      reconnect: (url) => upload ?? this.#pipelines[wait].get(url)?.doubt(),
+    });
     const promised = await asked.catch((error: unknown) => {
       this.#clock.forget();
       if (!(error instanceof NoAnswerError)) throw error;
@@ -268,10 +275,11 @@ export class Client {
     const causes = [...failed.failures.values()].flatMap((failure) =>
       failure instanceof NodeError && failure.retryAfterMs === null ? [failure.reason] : [],
     );
-    if (causes.length === 0) throw new UnconfirmedError(transaction.bytes, failed);
-    // Only the search for one that has expired may outlast the timeout.
+    // Only the search for one that has expired may outlast the timeout, or the budget.
     const isLate = causes.includes("expired") || causes.includes("unknown");
-    const inquiry = new Inquiry(this.#nodes.fork(), isLate ? patience(options) : left, transaction);
+    if (!isLate && (causes.length === 0 || !this.#nodes.mayLookUp()))
+      throw new UnconfirmedError(transaction.bytes, failed);
+    const inquiry = new Inquiry(this.#nodes.fork(), this.#searches, isLate ? patience(options) : left, transaction);
     const found = await inquiry.settle({ wait: false }).catch((error: unknown) => {
       throw error instanceof NoAnswerError ? new UnconfirmedError(transaction.bytes, failed) : error;
     });
@@ -285,7 +293,7 @@ export class Client {
    */
   async outcome(bytes: Uint8Array, { timeoutMs = TIMEOUT_MS.wait, signal }: CallOptions = {}): Promise<Outcome> {
     const nodes = this.#nodes.forkSharingSilence();
-    const inquiry = new Inquiry(nodes, patience({ timeoutMs, signal }), parseTransaction(copy(bytes)));
+    const inquiry = new Inquiry(nodes, this.#searches, patience({ timeoutMs, signal }), parseTransaction(copy(bytes)));
     return inquiry.settle({ wait: true });
   }
 
@@ -297,26 +305,39 @@ export class Client {
   async #wait(held: Preconfirmation, level: Level, options: CallOptions): Promise<Preconfirmation> {
     if (reaches(held.level, level)) return held;
     const lasting = level === "settled" ? level : "final";
-    const [timeoutMs, began] = [options.timeoutMs ?? TIMEOUT_MS.wait, performance.now()];
+    const timeoutMs = options.timeoutMs ?? TIMEOUT_MS.wait;
     const left = shared({ timeoutMs, hedgeMs: POLL_MS + HEDGE_MS, signal: options.signal });
     // One that can still be broken must not queue behind those that wait for a block.
     if (lasting === "settled" && this.#waits.settled.isBusy) held = await this.#wait(held, "final", left());
     if (reaches(held.level, level)) return held;
-    const ask = () => {
-      // Its time in the queue counts as part of the first poll.
-      let spentMs = Math.min(POLL_MS, Math.floor(performance.now() - began));
-      return this.#nodes.ask(left(), (peer) => {
-        const pollMs = POLL_MS - spentMs;
-        spentMs = 0;
-        return winnerAt(peer, held, lasting, pollMs);
-      });
-    };
-    const winner = await this.#waits[lasting].share(held.evidence, left(), ask).catch((error: unknown) => {
-      if (!isTimeout(error) || options.signal?.aborted) throw error;
-      throw new NoAnswerError(new Map([[this.#nodes.first, new Error(`the entry is not ${lasting} yet`)]]));
-    });
+    const winner = await this.#poll(held, lasting, left);
     if (winner?.id !== held.id) throw new BrokenPromiseError(held, transactionOf(held)?.bytes);
     return pack(this.verifier, winner, transactionOf(held));
+  }
+
+  /** Waits for `winnerAt`. It gives its turn up after each round of the nodes, so that no wait holds up the others. */
+  async #poll(held: Preconfirmation, level: "final" | "settled", left: () => Patience): Promise<Evidence | null> {
+    let failed: NoAnswerError | undefined;
+    for (let failures = 0; ;) {
+      const began = performance.now();
+      // Its time in the queue counts as part of the poll.
+      const attempt = (peer: Peer) =>
+        winnerAt(peer, held, level, Math.max(0, Math.ceil(began + POLL_MS - performance.now())));
+      try {
+        const ask = () => this.#nodes.ask({ ...left(), once: true }, attempt);
+        return await this.#waits[level].share(held.evidence, { ...left(), hasFailed: failures > 0 }, ask);
+      } catch (error) {
+        if (left().signal?.aborted || !(error instanceof NoAnswerError || isTimeout(error))) throw error;
+        if (!(error instanceof NoAnswerError))
+          throw failed ?? new NoAnswerError(new Map([[this.#nodes.first, new Error(`the entry is not ${level} yet`)]]));
+        failed = error;
+      }
+      const causes = [...failed.failures.values()];
+      failures = causes.some((cause) => cause instanceof NodeError && cause.retryAfterMs === 0) ? 0 : failures + 1;
+      const pauseMs = Math.max(0, began + backOff(PAUSE_MS, failures) - performance.now());
+      if (pauseMs >= left().timeoutMs || causes.every((cause) => setbackOf(cause).pauseMs === null)) throw failed;
+      await within(Infinity, left().signal, (signal) => sleep(pauseMs, signal));
+    }
   }
 
   /** Checks a preconfirmation from anywhere, given as parsed JSON, with no network. Throws `InvalidError`. */

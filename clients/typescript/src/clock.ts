@@ -10,6 +10,8 @@ export const EXPIRY_SLOTS = 20;
 const TOLERANCE_SLOTS = 5;
 /** The chain can skip 16 slots at once, which takes most of an expiry that rests on an earlier reading. */
 const FRESH_MS = 4000;
+/** While one call takes the next reading, the others use one up to this age. */
+const LAST_READING_MS = 8000;
 
 function agree(one: number, other: number): boolean {
   return Math.abs(one - other) <= TOLERANCE_SLOTS;
@@ -32,12 +34,12 @@ export class Clock {
     this.#reading = undefined;
   }
 
-  /** Calls that come while the slot is being read wait for that reading. If it fails, one that has time left tries again. */
+  /** Calls that have no reading while one is taken wait for it. If it fails, one that has time left tries again. */
   async expiry(patience: Patience): Promise<number> {
     const left = shared(patience);
     for (;;) {
       const age = Date.now() - (this.#reading?.at ?? -Infinity);
-      if (this.#reading && Math.abs(age) <= FRESH_MS)
+      if (this.#reading && Math.abs(age) <= (this.#asking ? LAST_READING_MS : FRESH_MS))
         return this.#reading.slot + Math.floor(age / SLOT_MS) + EXPIRY_SLOTS;
       if (!this.#asking) return (await this.#read(left())) + EXPIRY_SLOTS;
       await this.#join(this.#asking, left());
@@ -72,28 +74,31 @@ export class Clock {
     const left = shared(patience);
     // A second opinion may take half of the time, which leaves some for the node that has none, and for a send.
     const ask = (once: boolean) =>
-      this.nodes.ask({ ...patience, timeoutMs: left().timeoutMs / (once ? 2 : 1), once }, async (peer) => {
-        const status = await peer.call("tw_status", {}, Status);
-        if (status.chain !== this.verifier.chain) throw new NodeError("it serves another chain", "wrong_chain", null);
-        // It may still answer, but slowly.
-        if (!status.ready) this.nodes.demote(peer.url);
-        // The node's log bears out this machine's clock, so the node's own clock is not needed.
-        if (agree(status.slot, ownClock)) return Math.max(status.slot, ownClock);
-        // A running chain goes by its own time, also while every wall clock has leapt ahead.
-        const slot = status.ready && status.slot > 0 ? status.slot : Math.max(status.slot, status.clock_slot);
-        const backed = [...opinions].some(([url, other]) => url !== peer.url && agree(other, slot));
-        opinions.set(peer.url, slot);
-        check(backed || !once, "no other clock agrees with its own");
-        // The chain cannot run further ahead than its schedule. A signed one shows if this clock is slow.
-        const furthest = ownClock + this.verifier.genesis.lookahead_slots;
-        if (backed || slot <= furthest) return slot;
-        return peer
-          .verify((verifier) => verifier.epoch(slot))
-          .then(
-            () => slot,
-            () => furthest,
-          );
-      });
+      this.nodes.ask(
+        { ...patience, timeoutMs: left().timeoutMs / (once ? 2 : 1), once, isForSend: true },
+        async (peer) => {
+          const status = await peer.call("tw_status", {}, Status);
+          if (status.chain !== this.verifier.chain) throw new NodeError("it serves another chain", "wrong_chain", null);
+          // It may still answer, but slowly.
+          if (!status.ready) this.nodes.leave(peer.url);
+          // The node's log bears out this machine's clock, so the node's own clock is not needed.
+          if (agree(status.slot, ownClock)) return Math.max(status.slot, ownClock);
+          // A running chain goes by its own time, also while every wall clock has leapt ahead.
+          const slot = status.ready && status.slot > 0 ? status.slot : Math.max(status.slot, status.clock_slot);
+          const backed = [...opinions].some(([url, other]) => url !== peer.url && agree(other, slot));
+          opinions.set(peer.url, slot);
+          check(backed || !once, "no other clock agrees with its own");
+          // The chain cannot run further ahead than its schedule. A signed one shows if this clock is slow.
+          const furthest = ownClock + this.verifier.genesis.lookahead_slots;
+          if (backed || slot <= furthest) return slot;
+          return peer
+            .verify((verifier) => verifier.epoch(slot))
+            .then(
+              () => slot,
+              () => furthest,
+            );
+        },
+      );
     return ask(true).catch(() => ask(false));
   }
 }

@@ -105,3 +105,12 @@ export class UnqueuedError extends Error {
 export function check(condition: unknown, otherwise: string): asserts condition {
   if (!condition) throw new InvalidError(otherwise);
 }
+
+/** Made once, since taking a stack trace is slow. */
+export const SILENT = new Error("no answer in time");
+
+/** Node's `fetch` keeps the useful part, such as a refused connection, in `cause`. */
+export function explain(error: unknown): Error {
+  if (error instanceof TypeError && error.cause instanceof Error) return error.cause;
+  return error instanceof Error ? error : new Error(String(error));
+}

@@ -1,39 +1,34 @@
 import { isUsable, withoutSecrets } from "./address.js";
-import { NoAnswerError, NodeError } from "./errors.js";
+import { turnsOf } from "./connections.js";
+import { explain, InvalidError, NoAnswerError, NodeError, SILENT } from "./errors.js";
+import { type Gateways, Offers, type Submission } from "./offers.js";
 import { Peer } from "./peer.js";
-import { Ranking } from "./ranking.js";
+import { backOff, Retries, setbackOf } from "./retry.js";
 import { isTimeout, LazyAbort, limit, OVER, sleep, within } from "./time.js";
+import { Uploads } from "./uploads.js";
 import type { Verifier } from "./verifier.js";
 
-const RETRY_MS = { least: 50, unreachable: 250, most: 2000 };
+/** A read's pause grows to this. An attempt that has lasted as long was a pause by itself. */
+const LONGEST_PAUSE_MS = 1000;
 /** A node that sends this much within the time of a hedge is not silent. */
 const SENDING_BYTES = 1024;
 const MAX_GRACE_MS = 120_000;
-/** Made once, since taking a stack trace is slow. */
-const SILENT = new Error("no answer in time");
 
 export interface Patience {
   timeoutMs: number;
   /** How long one node may be silent before the next is asked as well. It is cut to half of the timeout. */
   hedgeMs: number;
-  /** How much longer a node has once it has sent anything, since the request may still be leaving. */
-  uploadMs?: number;
-  /** Ask no node twice. */
+  /** The question comes before a send, so it begins at the best gateway, and sends leave one that fails it. */
+  isForSend?: boolean;
+  /** Ask no node twice, unless it has only named its limit. */
   once?: boolean;
   signal?: AbortSignal;
-}
-
-export interface Lone<T> {
-  attempt: (peer: Peer) => Promise<T>;
-  hasWon: (url: string) => void;
 }
 
 /** One node's part in a question. */
 interface Attempt {
   url: string;
   life: LazyAbort;
-  /** Whether it has sent anything. */
-  isAlive: boolean;
   /** The bytes of its present turn. */
   received: number;
   /** Its turn was cut short, so it keeps its place only by answering. */
@@ -46,10 +41,10 @@ export function shared(patience: Patience): () => Patience {
   return () => ({ ...patience, timeoutMs: Math.max(0, patience.timeoutMs - (performance.now() - began)) });
 }
 
-/** Failover among nodes, none of which is trusted. */
+/** Failover among nodes, none of which is trusted. Reads and sends rank them apart, since a sound gateway may lack what a read asks for. */
 export class Nodes {
   #urls: readonly string[];
-  readonly #ranking: Ranking;
+  readonly #gateways: Gateways;
 
   constructor(
     urls: readonly string[],
@@ -57,7 +52,8 @@ export class Nodes {
     private readonly onSilence?: (url: string) => void,
   ) {
     this.#urls = [...new Set(urls)];
-    this.#ranking = new Ranking(this.#urls);
+    const [retries, review] = [new Retries(this.#urls), (url: string) => this.#review(url)];
+    this.#gateways = { count: this.count, verifier, retries, uploads: new Uploads(), review };
     const bad = this.#urls.find((url) => !isUsable(url));
     if (bad !== undefined) throw new TypeError(`${JSON.stringify(withoutSecrets(bad))} is not an http or https URL`);
     if (urls.length === 0) throw new TypeError("a client needs at least one node");
@@ -92,8 +88,12 @@ export class Nodes {
     return this.#urls.slice(1);
   }
 
-  firstPeer(signal: AbortSignal): Peer {
-    return new Peer(this.first, this.verifier, signal);
+  get #best(): string {
+    return this.#gateways.retries.best(performance.now());
+  }
+
+  bestGateway(signal: AbortSignal): Peer {
+    return new Peer(this.#best, this.verifier, signal);
   }
 
   /** One attempt on the first node alone, for work that must not run twice at a time. */
@@ -124,55 +124,37 @@ export class Nodes {
     this.#urls = [url, ...this.#urls.filter((other) => other !== url)];
   }
 
-  /** Moves a node to the back of the line. */
+  /** Moves a node to the back of the line for reads. */
   demote(url: string) {
-    this.#ranking.leave(performance.now(), url);
     this.#urls = [...this.#urls.filter((other) => other !== url), url];
   }
 
-  #demoteSilent(url: string) {
+  /** Sends leave it too. */
+  leave(url: string) {
+    this.#gateways.retries.leave(performance.now(), url);
     this.demote(url);
+  }
+
+  #review(url: string) {
+    const isSound = this.#gateways.retries.isSound(performance.now(), url);
+    if (url === this.first && !isSound) this.demote(url);
+    else if (url !== this.first && url === this.#best) this.promote(url);
+  }
+
+  #demoteSilent(url: string, isForSend = false) {
+    if (isForSend) this.leave(url);
+    else this.demote(url);
     this.onSilence?.(url);
   }
 
-  /**
-   * Like `ask`, from the best gateway on. If that is late, a second gets the same bytes. With one node, `lone` makes that
-   * attempt over a new connection, and is told if it has won.
-   */
-  send<T>(patience: Patience, attempt: (peer: Peer) => Promise<T>, lone: Lone<T>): Promise<T> {
-    const [ranking, began] = [this.#ranking, performance.now()];
-    const [delayMs, best] = [ranking.delayMs, ranking.best(began)];
-    ranking.noteSend(began);
-    if (delayMs && best && best !== this.first) this.promote(best);
-    let tries = 0;
-    return this.ask(patience, (peer) => {
-      if (tries++ > 0) return attempt(peer);
-      return new Promise<T>((resolve, reject) => {
-        let [isOver, timer] = [false, undefined as ReturnType<typeof setTimeout> | undefined];
-        const answered = (byHedge: boolean) => (answer: T) => {
-          const now = performance.now();
-          if (!isOver && ranking.noteAnswer(now, peer.url, now - began, byHedge)) {
-            if (this.count === 1) lone.hasWon(peer.url);
-            else this.demote(peer.url);
-          }
-          isOver = true;
-          clearTimeout(timer);
-          resolve(answer);
-        };
-        const hedge = (waitedMs: number) => {
-          if (peer.isGone) return;
-          const url = ranking.hedge(performance.now(), peer.url);
-          // While the whole chain stalls, thousands of sends wait here.
-          if (!url) return void (timer = setTimeout(() => hedge(2 * waitedMs), 2 * waitedMs));
-          const second = (url === peer.url ? lone.attempt : attempt)(peer.beside(url));
-          second.then(answered(true), () => peer.isGone || ranking.leave(performance.now(), url));
-        };
-        if (delayMs) timer = setTimeout(() => hedge(delayMs), delayMs);
-        const first = attempt(peer);
-        first.then(answered(false), reject);
-        first.catch(() => clearTimeout(timer));
-      });
-    });
+  /** Offers a transaction until a gateway promises it a position. */
+  send<T>(patience: Patience, submission: Submission<T>): Promise<T> {
+    return new Promise((resolve, reject) => new Offers(this.#gateways, patience, submission, resolve, reject));
+  }
+
+  /** Whether a send that has failed may still ask the nodes for its promise. */
+  mayLookUp(): boolean {
+    return this.#gateways.retries.mayLookUp(performance.now());
   }
 
   /**
@@ -181,12 +163,13 @@ export class Nodes {
    * quarter of the time to itself, and all such nodes half. Rejects with `NoAnswerError` when time is up or every node has refused for good.
    */
   ask<T>(patience: Patience, attempt: (peer: Peer) => Promise<T>): Promise<T> {
-    const { timeoutMs, hedgeMs, uploadMs = 0, once, signal: outer } = patience;
+    const { timeoutMs, hedgeMs, isForSend, once, signal: outer } = patience;
+    if (isForSend) this.promote(this.#best);
     const [urls, failures] = [this.#urls, new Map<string, Error>()];
     return new Promise<T>((resolve, reject) => {
       const [began, graceMs] = [performance.now(), Math.min(timeoutMs / 4, MAX_GRACE_MS)];
       const [attempts, turnMs] = [[] as Attempt[], Math.min(hedgeMs, timeoutMs / 2)];
-      let [left, untried, isOver] = [urls.length, urls.length, false];
+      let [left, isOver] = [urls.length, false];
       let hedge: ReturnType<typeof setTimeout> | undefined;
       const end = (reason: unknown) => {
         isOver = true;
@@ -194,7 +177,7 @@ export class Nodes {
         clearTimeout(hedge);
         // The caller's own time limit may end the first turn.
         const isCutOff = outer?.aborted && attempts.length === 1 && isTimeout(reason);
-        for (const { url, isHurried } of attempts) if (isHurried || isCutOff) this.#demoteSilent(url);
+        for (const { url, isHurried } of attempts) if (isHurried || isCutOff) this.#demoteSilent(url, isForSend);
         for (const { life } of attempts) life.abort(reason);
       };
       const fail = (reason: unknown = OVER) => {
@@ -208,28 +191,28 @@ export class Nodes {
         const [url, now] = [urls[attempts.length], performance.now()];
         if (url === undefined) return;
         // Each node has a signal of its own, since Node.js warns of a leak when more than ten listen to one.
-        const own = { url, life: new LazyAbort(), isAlive: false, received: 0, isHurried: false };
+        const own = { url, life: new LazyAbort(), received: 0, isHurried: false };
         attempts.push(own);
         failures.set(url, SILENT);
-        watch(own, Math.min(now + graceMs, began + 2 * graceMs), now + Math.min(uploadMs, (timeoutMs * 2) / 3));
+        watch(own, Math.min(now + graceMs, began + 2 * graceMs));
         persist(own).catch(() => fail());
       };
-      const watch = (own: Attempt, graceEnd: number, uploadEnd: number) => {
+      const watch = (own: Attempt, graceEnd: number) => {
         own.received = 0;
         const isSending = () => own.received >= SENDING_BYTES && performance.now() < graceEnd;
-        const isUploading = () => own.isAlive && performance.now() < uploadEnd;
         const look = () => {
-          if (isSending() || isUploading()) return watch(own, graceEnd, uploadEnd);
-          if (turnMs === hedgeMs) this.#demoteSilent(own.url);
+          if (isSending() || turnsOf(this.verifier, own.url).isMoving(turnMs)) return watch(own, graceEnd);
+          if (turnMs === hedgeMs) this.#demoteSilent(own.url, isForSend);
           else own.isHurried = true;
           startNext();
         };
-        hedge = setTimeout(look, isUploading() ? Math.min(turnMs, uploadEnd - performance.now()) : turnMs);
+        hedge = setTimeout(look, turnMs);
       };
       const persist = async (own: Attempt) => {
         const { url, life } = own;
-        const heard = (bytes: number) => ((own.isAlive = true), (own.received += bytes));
-        for (let tries = 0; ; tries++) {
+        const heard = (bytes: number) => (own.received += bytes);
+        for (let [tries, pauses] = [0, 0]; ; tries++) {
+          const askedAt = performance.now();
           try {
             resolve(await attempt(new Peer(url, this.verifier, life, heard)));
             own.isHurried = false;
@@ -237,31 +220,20 @@ export class Nodes {
           } catch (error) {
             if (isOver) return;
             failures.set(url, explain(error));
+            const { kind, pauseMs } = setbackOf(explain(error));
+            if (isForSend && kind !== "refusal" && !(error instanceof InvalidError)) this.leave(url);
             if (tries === 0) {
-              untried--;
               this.demote(url);
               startNext();
             }
-            if (untried === 0 && isNotAdmitted([...failures.values()])) return fail();
-            const pause = error instanceof NodeError ? error.retryAfterMs : RETRY_MS.unreachable;
-            if (once || pause === null) return --left === 0 ? fail() : undefined;
-            await sleep(Math.min(Math.max(pause, RETRY_MS.least), RETRY_MS.most), life.signal);
+            const isLimited = error instanceof NodeError && error.reason === "rate_limited";
+            if ((once && !isLimited) || pauseMs === null) return --left === 0 ? fail() : undefined;
+            if (performance.now() - askedAt > LONGEST_PAUSE_MS) pauses = 0;
+            await sleep(backOff(Math.min(pauseMs, 2 * LONGEST_PAUSE_MS), pauses++, LONGEST_PAUSE_MS), life.signal);
           }
         }
       };
       startNext();
     });
   }
-}
-
-/** Whether most gateways' applications refuse, and no other gateway answers. Of many, one is nearly always down. */
-function isNotAdmitted(failures: Error[]): boolean {
-  const answers = failures.filter((failure) => failure instanceof NodeError);
-  return 2 * answers.length > failures.length && answers.every(({ reason }) => reason === "not_admitted");
-}
-
-/** Node's `fetch` keeps the useful part, such as a refused connection, in `cause`. */
-function explain(error: unknown): Error {
-  if (error instanceof TypeError && error.cause instanceof Error) return error.cause;
-  return error instanceof Error ? error : new Error(String(error));
 }

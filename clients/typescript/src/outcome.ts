@@ -11,6 +11,7 @@ import { endOf, reaches } from "./fragment.js";
 import type { Nodes, Patience } from "./nodes.js";
 import type { Peer } from "./peer.js";
 import { type Preconfirmation, preconfirmation } from "./preconfirmation.js";
+import type { Searches } from "./search.js";
 import { type Transaction, VALIDITY_SLOTS } from "./transaction.js";
 import type { Entry } from "./verifier.js";
 
@@ -30,6 +31,7 @@ export class Inquiry {
   /** `patience` applies to each step, since the slots of a busy chain take long to read. */
   constructor(
     private readonly nodes: Nodes,
+    private readonly searches: Searches,
     private readonly patience: Patience,
     private readonly transaction: Transaction,
   ) {}
@@ -56,16 +58,23 @@ export class Inquiry {
     notYet(`it can still be ordered: the final log is at slot ${slot}`);
   }
 
-  /** Looks through the final entries below `end`, in the slots in which the transaction was valid. */
   async #search(end: number): Promise<Preconfirmation | undefined> {
-    const { id, expiry } = this.transaction;
+    const index = await this.searches.find(this.transaction, (ids) => this.#read(ids, end), this.patience.signal);
+    return index === undefined ? undefined : this.#promiseAt(index);
+  }
+
+  /** Looks through the final entries below `end`, in the slots in which the transaction was valid. */
+  async #read(ids: ReadonlySet<string>, end: number): Promise<Map<string, number>> {
+    const [{ expiry }, found] = [this.transaction, new Map<string, number>()];
     for (let next = await this.#firstEntryFrom(expiry - VALIDITY_SLOTS, end); next < end;) {
       const entries = await this.nodes.ask(this.patience, (peer) => finalEntries(peer, next));
-      const last = entries.find((entry) => entry.id === id || entry.slot > expiry);
-      if (last) return last.id === id ? this.#promiseAt(last.index) : undefined;
+      for (const { id, index, slot } of entries) {
+        if (ids.has(id)) found.set(id, index);
+        if (found.size === ids.size || slot > expiry) return found;
+      }
       next += entries.length;
     }
-    return undefined;
+    return found;
   }
 
   /**

@@ -1,5 +1,6 @@
 import { target } from "./address.js";
 import { type Codec, decode, isObject, option, parseJson, struct, text, u64 } from "./codec.js";
+import { turnsOf } from "./connections.js";
 import { check, NodeError, UnknownSlotError } from "./errors.js";
 import { Evidence, type Level, Page, SignedEpoch } from "./formats.js";
 import { reaches } from "./fragment.js";
@@ -104,12 +105,16 @@ export class Peer {
   }
 
   #exchange(path: string, waitMs: number, body?: string): Promise<{ isOk: boolean; bytes: Uint8Array }> {
-    return within(Infinity, this.signal, async (signal) => {
+    const exchange = async (signal: AbortSignal) => {
       const { url, headers } = target(this.url, path);
       const head = fetch(url, { method: body ? "POST" : "GET", headers, body, signal, redirect: "error" });
       const answer = await promptly(head, SILENCE_MS + uploadMs(body?.length ?? 0) + waitMs, signal);
       return { isOk: answer.ok, bytes: await readBody(answer, signal, this.heard) };
-    });
+    };
+    // Submissions, waits and readers of the log have bounds of their own, and would hold up the other calls.
+    return within(Infinity, this.signal, (signal) =>
+      waitMs > 0 ? exchange(signal) : turnsOf(this.verifier, this.url).run(signal, () => exchange(signal)),
+    );
   }
 
   /** Runs a check, first fetching the epochs that it needs: no evidence spans more than three. */
@@ -124,6 +129,20 @@ export class Peer {
         this.verifier.addEpoch(epoch);
       }
     }
+  }
+
+  /** The verified, settled promises of these indexes, up to the first that the node does not give. */
+  async settledPromises(indexes: number[]): Promise<Evidence[]> {
+    const calls = indexes.map((index) => ({ index, level: "settled" }));
+    const [resultOf, found] = [await this.callEach("tw_promise", calls, Evidence), [] as Evidence[]];
+    for (const place of indexes.keys()) {
+      const isSettled = (verifier: Verifier) => {
+        const promise = resultOf(place);
+        return verifier.promise(promise) === "settled" && found.push(promise);
+      };
+      if (!(await this.verify(isSettled).catch(() => false))) break;
+    }
+    return found;
   }
 
   /** The verified promise for whichever entry has `index`, or null if the node has none at that level in time. */

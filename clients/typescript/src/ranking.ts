@@ -37,7 +37,11 @@ export class Ranking {
   }
 
   *#awake(now: number): Generator<string, undefined> {
-    for (const [url, { restsUntil }] of this.#gateways) if (restsUntil <= now) yield url;
+    for (const url of this.#gateways.keys()) if (!this.rests(now, url)) yield url;
+  }
+
+  rests(now: number, url: string): boolean {
+    return this.#standing(url).restsUntil > now;
   }
 
   /** Undefined if all have been left lately. */
@@ -46,8 +50,20 @@ export class Ranking {
   }
 
   noteSend(now: number) {
+    this.earn(now, BUDGET.share);
+  }
+
+  earn(now: number, offers: number) {
     this.#fadeBudget(now);
-    if (this.#gateways.size > 1) this.#budget.left += BUDGET.share;
+    this.#budget.left += offers;
+  }
+
+  /** Pays for one second offer, unless the budget is spent. */
+  spend(now: number): boolean {
+    this.#fadeBudget(now);
+    const canPay = this.#budget.left >= 1;
+    if (canPay) this.#budget.left--;
+    return canPay;
   }
 
   #fadeBudget(now: number) {
@@ -61,8 +77,7 @@ export class Ranking {
     if (this.#budget.left < 1) return undefined;
     const others = [...this.#awake(now)].filter((url) => url !== first).slice(0, STAND_INS);
     const second = this.#gateways.size === 1 ? first : others[this.#hedges++ % others.length];
-    if (second) this.#budget.left--;
-    return second;
+    return second && this.spend(now) ? second : undefined;
   }
 
   /** A send through `first` has been saved. Returns whether that gateway is now to be left. */
@@ -85,5 +100,9 @@ export class Ranking {
     const hasServedLong = now - gateway.restsUntil > gateway.restMs;
     gateway.restMs = hasServedLong ? REST_MS.first : Math.min(4 * gateway.restMs, REST_MS.longest);
     [gateway.restsUntil, gateway.doubt] = [now + gateway.restMs, DOUBT.most - 0.5];
+  }
+
+  restore(url: string) {
+    this.#gateways.set(url, new Standing());
   }
 }

@@ -18,6 +18,8 @@ import type { Verifier } from "./verifier.js";
 const IDLE_MS = 15_000;
 /** A gateway answers within 90 s. Ending the stream after that bounds what it remembers. */
 const MAX_AGE_MS = 100_000;
+/** A stream outlasts a stall of the chain, or all its transactions would be sent again. A new connection shows sooner if it is dead. */
+const STALL_MS = 20_000;
 const REVIEW_MS = 250;
 /** When the whole chain resumes, a new connection can be first by chance. The stream then answers within this time too. */
 const DOUBT_MS = 100;
@@ -137,7 +139,7 @@ export class Stream {
   #checkTime() {
     const [all, now] = [[...this.#pending.values()], performance.now()];
     const [oldest] = all;
-    const limit = oldest ? SILENCE_MS + uploadMs(oldest.offer.transaction.bytes.length) : IDLE_MS;
+    const limit = oldest ? STALL_MS + uploadMs(oldest.offer.transaction.bytes.length) : IDLE_MS;
     const isOutrun = this.#doubtedAt > this.#quietSince && now - this.#doubtedAt > DOUBT_MS;
     if (isOutrun || now - this.#quietSince > limit || now - (oldest?.sentAt ?? now) > MAX_AGE_MS)
       this.socket.destroy(new Error("its stream gives no answer"));

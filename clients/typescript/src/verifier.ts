@@ -28,6 +28,7 @@ export class Verifier {
   readonly genesis: Genesis;
   readonly chain: string;
   readonly #first: Epoch;
+  /** The one used last comes last, so none is dropped between a check and the use of what was checked. */
   readonly #epochs = new Recent<number, SignedEpoch>(256);
   readonly #duties = new Recent<number, Duty>(64);
   /** Signatures that have verified. All of a fragment's promises share theirs. */
@@ -52,8 +53,11 @@ export class Verifier {
   /** Undefined in the epoch of the genesis, which nobody signs. */
   signedEpoch(slot: number): SignedEpoch | undefined {
     if (slot < this.#first.end_slot) return undefined;
-    const signed = [...this.#epochs.values()].find(({ value }) => value.first_slot <= slot && slot < value.end_slot);
+    const signed = [...this.#epochs.values()].findLast(
+      ({ value }) => value.first_slot <= slot && slot < value.end_slot,
+    );
     if (!signed) throw new UnknownSlotError(slot);
+    this.#epochs.set(signed.value.number, signed);
     return signed;
   }
 

@@ -48,7 +48,7 @@ export class Window {
 
   #offerMore() {
     if (this.#offers.length === 0) this.#gateway = undefined;
-    this.#gateway ??= this.submitter.nodes.firstPeer(this.#offering.signal);
+    this.#gateway ??= this.submitter.nodes.bestGateway(this.#offering.signal);
     for (const { transaction, patience } of this.#unsaved.slice(this.#offers.length, this.#size)) {
       this.#offeredBytes += transaction.bytes.length;
       const due = performance.now() + patience.hedgeMs + this.#offeredBytes / SLOW_LINE_BYTES_PER_MS;
@@ -84,7 +84,7 @@ export class Window {
       void offer.answer.then((answer) => (clearTimeout(timer), resolve(answer)));
     });
     if (promised) return promised;
-    if (this.#gateway) this.submitter.nodes.demote(this.#gateway.url);
+    if (this.#gateway) this.submitter.nodes.leave(this.#gateway.url);
     this.#offering.abort();
     [this.#offers, this.#offeredBytes, this.#size, this.#offering] = [[], 0, 0, new AbortController()];
     return undefined;

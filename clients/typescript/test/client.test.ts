@@ -508,3 +508,17 @@ test("one founder's malformed URL is left out", () => {
   const mistyped = genesis.replace(/"api": ?"[^"]*"/, '"api": "http://127.0.0.1:80100"');
   assert.equal(new Client(mistyped).verifier.genesis.gateways[0]?.api, "http://127.0.0.1:80100");
 });
+
+test("an epoch that has just been used outlasts older ones", () => {
+  const { verifier } = new Client(genesis);
+  const add = (number: number) => {
+    const slots = { first_slot: 10_000 * number, end_slot: 10_000 * (number + 1) };
+    const value = { number, ...slots, seed: chain, members: verifier.genesis.gateways };
+    verifier.addEpoch({ value, signatures: ledgerSignatures("epoch", chain, tagged("epoch", Epoch, value)) });
+  };
+  // A reader that is far behind learns the present epoch first.
+  for (const number of [256, ...Array.from({ length: 255 }, (_, n) => n + 1)]) add(number);
+  verifier.epoch(2_560_000);
+  add(257);
+  assert.equal(verifier.epoch(2_560_000).number, 256);
+});

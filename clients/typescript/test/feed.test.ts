@@ -156,3 +156,18 @@ test("a node that trickles along a branch that has lost is found out", async (co
     if (words.push(word(event)) && event.event === "final") break;
   assert.match(words.join(" "), /^\[1@10\^0( \+0)+ rewind:0 \[2@10\^0 \+1 final:1$/);
 });
+
+test("a feed that no node brings further says so", async (context) => {
+  let [now, polls] = [0, 0];
+  context.mock.method(performance, "now", () => now);
+  const url = await usual().serve(context, {
+    page: (page) => {
+      Object.assign(page, { page: null, checkpoint: null, settled: null });
+      now = 25_000 * ++polls;
+    },
+  });
+  const onError = (error: Error) => assert.fail(error);
+  const feed = new Client(genesis, [url]).feed({ onError, signal: AbortSignal.timeout(30_000) });
+  await assert.rejects(feed.next(), /no node brings the feed any further/);
+  assert.equal(polls, 3);
+});

@@ -146,9 +146,12 @@ test("no lie on a stream is passed on, and its sends move to the next gateway", 
 test("a send that finds no stand-in seldom looks again", async (t) => {
   const nodes = new Nodes(["http://a.invalid", "http://b.invalid"], new Client(genesis).verifier);
   const send = (attempt: () => Promise<void>) =>
-    nodes.send({ timeoutMs: 10_000, hedgeMs: 5000 }, attempt, { attempt, hasWon: () => undefined });
+    nodes.send(
+      { timeoutMs: 10_000, hedgeMs: 5000 },
+      { bytes: 200, isHedged: true, attempt, reconnect: () => undefined },
+    );
   await send(() => Promise.resolve());
-  nodes.demote("http://b.invalid");
+  nodes.leave("http://b.invalid");
   const looks = t.mock.method(Ranking.prototype, "hedge");
   await send(() => new Promise((resolve) => setTimeout(resolve, 600)));
   assert(looks.mock.callCount() >= 1 && looks.mock.callCount() <= 7, `${looks.mock.callCount()} looks`);

@@ -3,7 +3,7 @@
 use std::{
     io,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -14,13 +14,17 @@ use tidewater_rules::{Genesis, Hash, Invalid, Level, Promise, SignedBlock, Signe
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    Error, Preconfirmation, Ranking, Rpc, Subscription, Verifier,
+    Error, Preconfirmation, Rpc, Subscription, Verifier,
     address::Address,
     allowance::Allowance,
     clock::Reading,
+    connections::Turns,
     error::require,
     pipeline::Pipeline,
+    retry::Retries,
     rpc::CALL_TIME,
+    search::Searches,
+    uploads::Uploads,
     waits::Waits,
     wire::{At, BlockAt, Conviction, EpochOf, Evidence, Lookup, Page, Status},
 };
@@ -39,8 +43,11 @@ pub struct Client {
     pipelines: Arc<[[Pipeline; 2]]>,
     pub(crate) final_waits: Waits,
     pub(crate) settled_waits: Waits,
+    /// The node for reads. Sends go by `retries`, since a sound gateway may lack what a read asks for.
     current: Arc<AtomicUsize>,
-    pub(crate) ranking: Arc<Mutex<Ranking>>,
+    retries: Arc<Mutex<Retries>>,
+    pub(crate) uploads: Arc<Uploads>,
+    pub(crate) searches: Arc<Searches>,
     pub(crate) made: Instant,
     pub(crate) reading: Arc<Mutex<Option<Reading>>>,
     /// Held by the one call that takes a new reading.
@@ -87,12 +94,15 @@ impl Client {
             nodes.rotate_left(rand::random_range(0..=last));
         }
         let line = Allowance::default();
-        nodes.iter_mut().for_each(|node| node.allowance = line.beside());
-        let pipelines = |node: &Rpc| [Level::Signed, Level::Saved].map(|level| Pipeline::new(node.clone(), level));
+        nodes.iter_mut().for_each(|node| (node.allowance, node.turns) = (line.beside(), Some(Turns::new())));
+        let pipelines =
+            |node: &Rpc| [Level::Signed, Level::Saved].map(|level| Pipeline::new(node.out_of_turn(), level));
         Ok(Client {
             verifier: Arc::new(Verifier::new(genesis)),
             pipelines: nodes.iter().map(pipelines).collect(),
-            ranking: Arc::new(Ranking::new(nodes.len()).into()),
+            retries: Arc::new(Retries::new(nodes.len(), rand::random()).into()),
+            uploads: Arc::new(Uploads::new()),
+            searches: Arc::default(),
             made: Instant::now(),
             nodes: nodes.into(),
             final_waits: Waits::new(Level::Final),
@@ -113,7 +123,8 @@ impl Client {
         genesis.gateways.iter().map(|gateway| gateway.api.as_str()).filter(move |url| !is_malformed(url))
     }
 
-    /// How long a gateway may sit on a transaction before the next one is tried. One second by default.
+    /// How long a gateway may sit on a transaction before the next one is tried. One second by default. It grows to
+    /// four times that while the gateway's usual wait is long.
     pub fn with_patience(self, patience: Duration) -> Client {
         Client { patience, ..self }
     }
@@ -130,7 +141,7 @@ impl Client {
 
     /// Each node once, from the one in use.
     pub(crate) fn round(&self) -> impl Iterator<Item = (usize, Rpc)> + Send + use<> {
-        self.round_from(self.place_in_use())
+        self.round_from(self.current.load(Relaxed))
     }
 
     pub(crate) fn round_from(&self, first: usize) -> impl Iterator<Item = (usize, Rpc)> + Send + use<> {
@@ -138,12 +149,18 @@ impl Client {
         (first..nodes.len()).chain(0..first).map(move |place| (place, nodes[place].clone()))
     }
 
-    pub(crate) fn place_in_use(&self) -> usize {
-        self.current.load(Relaxed)
+    /// With the time as they count it.
+    pub(crate) fn retries(&self) -> (MutexGuard<'_, Retries>, Duration) {
+        (self.retries.lock().unwrap(), self.made.elapsed())
     }
 
-    pub(crate) fn has_one_node(&self) -> bool {
-        self.nodes.len() == 1
+    pub(crate) fn best_gateway(&self) -> usize {
+        let (retries, now) = self.retries();
+        retries.best(now)
+    }
+
+    pub(crate) fn node_count(&self) -> usize {
+        self.nodes.len()
     }
 
     pub(crate) fn node(&self, place: usize) -> &Rpc {
@@ -154,15 +171,20 @@ impl Client {
         &self.pipelines[place][usize::from(level > Level::Signed)]
     }
 
-    /// Leaves a node, unless a concurrent call has left it already.
+    /// Reads leave a node, unless a concurrent call has left it already.
     pub(crate) fn leave(&self, place: usize) {
         let _ = self.current.compare_exchange(place, (place + 1) % self.nodes.len(), Relaxed, Relaxed);
-        let (mut ranking, now) = self.ranking();
-        ranking.leave(now, place);
+    }
+
+    /// Sends leave it too.
+    pub(crate) fn leave_gateway(&self, place: usize) {
+        self.leave(place);
+        let (mut retries, now) = self.retries();
+        retries.leave(now, place);
     }
 
     pub(crate) fn return_to(&self, place: usize) {
-        self.ranking().0.restore(place);
+        self.retries().0.restore(place);
         self.use_place(place);
     }
 

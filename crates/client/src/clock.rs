@@ -6,18 +6,22 @@
 use std::time::Duration;
 
 use tidewater_rules::{SLOT_MS, Slot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{
     Client, Error, Rpc,
     late::{LATE_TIME, Late},
+    retry::Setback,
     unix_ms,
 };
 
 /// How long a reading is used.
 const READING_AGE: Duration = Duration::from_secs(4);
-/// Between two rounds of nodes that all fail.
+/// While one call takes the next reading, the others use one up to this age.
+const LAST_READING_AGE: Duration = Duration::from_secs(8);
+/// Between two rounds of nodes that all fail, at first and at most.
 const PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// Opinions this near agree. An expiry leaves twice as much room on either side.
 const TOLERANCE_SLOTS: u64 = 5;
 
@@ -42,26 +46,31 @@ fn agree(one: Slot, other: Slot) -> bool {
 }
 
 impl Client {
-    fn known_slot(&self) -> Option<Slot> {
-        let known = self.reading.lock().unwrap().filter(|reading| reading.at.elapsed() < READING_AGE);
+    fn known_slot(&self, age: Duration) -> Option<Slot> {
+        let known = self.reading.lock().unwrap().filter(|reading| reading.at.elapsed() < age);
         known.map(|reading| reading.slot_now())
     }
 
     pub(crate) async fn current_slot(&self) -> Result<Slot, Error> {
-        if let Some(slot) = self.known_slot() {
+        let is_being_read = || self.reading_turn.try_lock().is_err();
+        let last_slot = || self.known_slot(LAST_READING_AGE).filter(|_| is_being_read());
+        if let Some(slot) = self.known_slot(READING_AGE).or_else(last_slot) {
             return Ok(slot);
         }
         let deadline = Instant::now() + self.timeout;
         let _turn = timeout_at(deadline, self.reading_turn.lock()).await;
-        if let Some(slot) = self.known_slot() {
+        if let Some(slot) = self.known_slot(READING_AGE) {
             return Ok(slot);
         }
+        let mut pause = PAUSE;
         let slot = loop {
             match Box::pin(self.ask_for_slot(deadline)).await {
                 Err(error @ (Error::WrongChain { .. } | Error::Unreachable { .. })) => return Err(error),
-                Err(_) if Instant::now() + PAUSE < deadline => sleep(PAUSE).await,
+                Err(_) if Instant::now() + PAUSE < deadline => {}
                 answer => break answer?,
             }
+            sleep_until((Instant::now() + pause.mul_f64(rand::random_range(1.0..1.5))).min(deadline - PAUSE)).await;
+            pause = (2 * pause).min(LONGEST_PAUSE);
         };
         *self.reading.lock().unwrap() = Some(Reading::new(slot));
         Ok(slot)
@@ -74,9 +83,9 @@ impl Client {
         let mut opinions: Vec<(usize, String, Reading)> = Vec::new();
         let (mut wrong_chain, mut failure) = (None, None);
         let ask = |place, node: Rpc| async move {
-            Ok((place, (node.url(), self.status_of(node, self.patience + LATE_TIME).await?)))
+            Ok((place, (node.url(), self.status_of(node.out_of_turn(), self.patience + LATE_TIME).await?)))
         };
-        let (mut round, mut late) = (self.round(), Late::new(self));
+        let (mut round, mut late) = (self.round_from(self.best_gateway()), Late::new(self));
         loop {
             let (turn, answer) = match round.next() {
                 Some((place, node)) => (place, late.turn(ask(place, node), self.patience).await),
@@ -85,11 +94,19 @@ impl Client {
                     _ => break,
                 },
             };
+            let is_fault = |error: &Error| matches!(Setback::of(error), Setback::Unreached(_) | Setback::Fault(_));
+            if answer.as_ref().is_none_or(|answer| answer.as_ref().is_err_and(is_fault)) {
+                self.leave_gateway(turn);
+            }
+            if answer.is_none() && self.node_count() == 1 {
+                // A load balancer may lead a new connection elsewhere.
+                self.node(turn).reconnect();
+            }
             match answer {
                 Some(Ok((place, (url, status)))) => {
                     if !status.ready {
                         // It may still answer, but slowly.
-                        self.leave(place);
+                        self.leave_gateway(place);
                     }
                     // The node's log bears out this machine's clock, so the node's own clock is not needed.
                     if agree(status.slot, own_clock()) {

@@ -84,8 +84,8 @@ pub struct Feed {
 impl Feed {
     /// Waits for the next event. Safe to cancel.
     ///
-    /// An error means that every node has failed in turn, and calling again carries on from the same place. Only
-    /// [`Error::LostCursor`] and [`FeedOptions::until`] end the feed.
+    /// An error means that every node has failed in turn, or that none has brought an event within the client's timeout.
+    /// Calling again carries on from the same place. Only [`Error::LostCursor`] and [`FeedOptions::until`] end the feed.
     pub async fn next(&mut self) -> Option<Result<(Cursor, Event), Error>> {
         while !self.has_ready() {
             match self.batches.recv().await? {

@@ -3,21 +3,23 @@
 //! A promise proves that it was. That it was not takes a checkpoint past its expiry, and every entry of the slots in which
 //! it was valid. The client reads those itself, from any nodes, which fetch from the ledger what they no longer hold.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures_util::StreamExt;
-use tidewater_rules::{Certificate, Hash, Level, Promise, Slot, Transaction, first_valid_slot};
+use tidewater_rules::{Certificate, Hash, Level, Promise, Slot, Transaction};
 use tokio::time::{Instant, timeout};
 
 use crate::{
     Client, Error, Rpc,
     client::poll,
     error::require,
-    wire::{Finding, OutcomeOf, Progress},
+    wire::{Cause, Finding, OutcomeOf, Progress},
 };
 
-/// The pause between two rounds of the nodes.
-const PAUSE: Duration = Duration::from_millis(250);
+/// Between two rounds of the nodes. Calls that fail together do not return together.
+fn pause() -> Duration {
+    Duration::from_millis(rand::random_range(250..375))
+}
 
 /// What has become of a transaction for good.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,7 +55,13 @@ impl Client {
 
     /// The outcome of a transaction that is said to have expired. It does not wait for that to come true.
     pub(crate) async fn outcome_now(&self, id: Hash, expiry: Slot) -> Result<Outcome, Error> {
-        let proof = self.ask(|node| self.proof_from(node, id, expiry)).await?;
+        let round = || async {
+            match self.ask(|node| self.proof_from(node, id, expiry)).await {
+                Err(Error::Rpc(error)) if error.cause() == Cause::RateLimited => Err(error.into()),
+                answer => Ok(Some(answer)),
+            }
+        };
+        let proof = poll(Instant::now() + self.timeout, pause(), "no node has answered in time", round).await??;
         self.conclude(proof, id, expiry).await
     }
 
@@ -116,47 +124,10 @@ impl Client {
             Proof::Ordered(promise) => return Ok(Outcome::Ordered(promise)),
             Proof::Expired(checkpoint) => checkpoint.header.first_index,
         };
-        let mut next = self.first_entry_from(first_valid_slot(expiry), 0..end).await?;
-        while next < end {
-            let page =
-                self.persist(|node| async move { held(&node, self.page_from(&node, next, Level::Final).await?) });
-            let page = page.await?;
-            for entry in page.entries(next) {
-                if entry.transaction.id() == id {
-                    let promise = self.final_promise(entry.index).await?;
-                    require(promise.id == id, "two final entries have one index")?;
-                    return Ok(Outcome::Ordered(promise.into()));
-                }
-                if entry.slot > expiry {
-                    return Ok(Outcome::NeverOrdered);
-                }
-            }
-            next = page.end_index();
-        }
-        Ok(Outcome::NeverOrdered)
-    }
-
-    /// The first of these final entries that lies in `slot` or later, or else their end. Slots never fall along the log.
-    /// It works back in steps that double, since only the ledger may have the middle of the log.
-    async fn first_entry_from(&self, slot: Slot, mut indexes: Range<u64>) -> Result<u64, Error> {
-        let length = indexes.end;
-        while !indexes.is_empty() {
-            let back = (indexes.end - 1).saturating_sub(length - indexes.end);
-            let fragment = self.final_promise(indexes.start.midpoint(indexes.end).max(back)).await?.fragment;
-            if fragment.slot < slot {
-                indexes.start = fragment.end_index();
-            } else {
-                indexes.end = fragment.first_index;
-            }
-        }
-        Ok(indexes.end)
-    }
-
-    async fn final_promise(&self, index: u64) -> Result<Promise, Error> {
-        self.persist(
-            |node| async move { held(&node, self.promise_from(&node, index, Level::Final, Duration::ZERO).await?) },
-        )
-        .await
+        let Some(index) = self.search(id, expiry, end).await? else { return Ok(Outcome::NeverOrdered) };
+        let promise = self.final_promise(index).await?;
+        require(promise.id == id, "two final entries have one index")?;
+        Ok(Outcome::Ordered(promise.into()))
     }
 
     /// Goes round the nodes until one answers, or the client's timeout has passed.
@@ -165,7 +136,7 @@ impl Client {
         question: impl Fn(Rpc) -> F,
     ) -> Result<T, Error> {
         let round = || async { self.ask(&question).await.map(Some) };
-        poll(Instant::now() + self.timeout, PAUSE, "no node has answered in time", round).await
+        poll(Instant::now() + self.timeout, pause(), "no node has answered in time", round).await
     }
 }
 

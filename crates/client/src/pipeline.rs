@@ -62,7 +62,7 @@ impl Pipeline {
         Pipeline { node, level, offers: Mutex::default(), reconnect: Arc::default() }
     }
 
-    /// A new connection has answered sooner than these. So it gives them up, and its stream too if that stays silent.
+    /// A new connection has answered sooner than these. So it gives up its stream, if that stays silent.
     pub fn reconnect(&self) {
         self.reconnect.notify_one();
     }
@@ -139,7 +139,6 @@ impl Driver {
     }
 
     fn reconnect(&mut self) {
-        self.node = self.node.reconnected();
         if let Link::Open(stream) = &mut self.link {
             stream.doubt();
         }

@@ -11,7 +11,7 @@ const STEP: f64 = 0.08;
 const QUANTILE: f64 = 0.25;
 /// Timers are too coarse for less.
 const LEAST_DELAY: Duration = Duration::from_millis(5);
-/// Hedges may be this share of the recent sends, and a few more, so that a client that sends little can hedge too.
+/// Second offers may be this share of the recent sends, and a few more, so that a client that sends little can hedge too.
 const BUDGET: f64 = 0.1;
 const SPARE_HEDGES: f64 = 3.0;
 const BUDGET_MEMORY_S: f64 = 2.0;
@@ -38,7 +38,7 @@ pub struct Ranking {
     gateways: Vec<Standing>,
     /// With the time of its last step.
     usual_wait: Option<(Duration, Duration)>,
-    /// Hedges that the recent sends have earned, less those that were made. It fades towards the spare ones.
+    /// Second offers that the recent sends have earned, less those that were made. It fades towards the spare ones.
     budget: f64,
     budget_at: Duration,
     hedges: usize,
@@ -52,7 +52,11 @@ impl Ranking {
 
     /// Those that do not rest, by preference.
     fn awake(&self, now: Duration) -> impl Iterator<Item = usize> + Clone {
-        (0..self.gateways.len()).filter(move |place| self.gateways[*place].rests_until <= now)
+        (0..self.gateways.len()).filter(move |place| !self.rests(now, *place))
+    }
+
+    pub(crate) fn rests(&self, now: Duration, place: usize) -> bool {
+        self.gateways[place].rests_until > now
     }
 
     /// The gateway to use. `None` if all have been left lately.
@@ -66,9 +70,20 @@ impl Ranking {
     }
 
     pub fn note_send(&mut self, now: Duration) {
+        self.earn(now, BUDGET);
+    }
+
+    pub(crate) fn earn(&mut self, now: Duration, offers: f64) {
         self.fade_budget(now);
-        // A lone gateway gets only the spare hedges, since each takes a new connection.
-        self.budget += if self.gateways.len() > 1 { BUDGET } else { 0.0 };
+        self.budget += offers;
+    }
+
+    /// Pays for one second offer, unless the budget is spent.
+    pub(crate) fn spend(&mut self, now: Duration) -> bool {
+        self.fade_budget(now);
+        let can_pay = self.budget >= 1.0;
+        self.budget -= f64::from(can_pay);
+        can_pay
     }
 
     fn fade_budget(&mut self, now: Duration) {
@@ -80,14 +95,13 @@ impl Ranking {
     ///
     /// A lone gateway is its own stand-in, since it may be a load balancer.
     pub fn hedge(&mut self, now: Duration, first: usize) -> Option<usize> {
-        self.fade_budget(now);
         let mut others = self.awake(now).filter(move |place| *place != first).take(STAND_INS);
         let second = match others.clone().count() {
             0 => (self.gateways.len() == 1).then_some(first)?,
             count => others.nth(self.hedges % count)?,
         };
         drop(others);
-        self.budget = Some(self.budget - 1.0).filter(|left| *left >= 0.0)?;
+        self.spend(now).then_some(())?;
         self.hedges += 1;
         Some(second)
     }

@@ -11,20 +11,21 @@ use std::{
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Request, StatusCode, body::Incoming, header::CONTENT_TYPE};
-use hyper_util::{
-    client::legacy,
-    rt::{TokioExecutor, TokioTimer},
+use hyper::{
+    Request, StatusCode,
+    body::{Body, Incoming},
+    header::CONTENT_TYPE,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use tidewater_rules::Level;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Error,
-    address::{Address, Connector, root_cause},
+    address::{Address, root_cause},
     allowance::Allowance,
+    connections::{DOUBT, Pool, Turns},
     wire::{At, Cause, Conviction, Evidence, Lengths, Messages, MessagesFrom, Page, Report, RpcError, Status},
 };
 
@@ -33,6 +34,8 @@ pub(crate) const MAX_RESPONSE_BYTES: usize = 64 * 1024 * 1024;
 const MAX_MESSAGES_BYTES: usize = 1 << 20;
 /// How long a call that waits for nothing may take.
 pub(crate) const CALL_TIME: Duration = Duration::from_secs(5);
+/// As good as no limit, and safe to add to a time.
+const LONGEST_CALL: Duration = Duration::from_secs(1 << 30);
 /// Shorter than the time after which a node closes an idle connection.
 pub(crate) const IDLE_TIME: Duration = Duration::from_secs(15);
 /// Any line sends this much at once.
@@ -75,19 +78,17 @@ pub struct Rpc {
     /// How many bytes it has sent in all.
     pub(crate) received: Arc<AtomicUsize>,
     max_response_bytes: usize,
-    http: legacy::Client<Connector, Full<Bytes>>,
-}
-
-fn pool(address: &Address) -> legacy::Client<Connector, Full<Bytes>> {
-    let mut builder = legacy::Client::builder(TokioExecutor::new());
-    builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIME).build(address.connector.clone())
+    pool: Pool,
+    /// Those of a [`crate::Client`] take turns.
+    pub(crate) turns: Option<Turns>,
 }
 
 impl Rpc {
     pub fn new(url: &str) -> io::Result<Rpc> {
         let address = Address::parse(url)?;
         Ok(Rpc {
-            http: pool(&address),
+            pool: Pool::new(&address.connector),
+            turns: None,
             address,
             allowance: Allowance::default(),
             received: Arc::default(),
@@ -97,7 +98,35 @@ impl Rpc {
 
     /// The same node over connections of its own, which a load balancer may lead elsewhere.
     pub(crate) fn reconnected(&self) -> Rpc {
-        Rpc { http: pool(&self.address), ..self.clone() }
+        Rpc { pool: Pool::new(&self.address.connector), ..self.out_of_turn() }
+    }
+
+    /// For calls that have a bound of their own, and must not wait for others.
+    pub(crate) fn out_of_turn(&self) -> Rpc {
+        Rpc { turns: None, ..self.clone() }
+    }
+
+    /// Gives up the connections of all clones.
+    pub(crate) fn reconnect(&self) {
+        self.pool.renew();
+    }
+
+    /// Ends a while after the next [`Rpc::reconnect`].
+    pub(crate) async fn given_up(&self) {
+        self.pool.renewed().await;
+        sleep(2 * DOUBT).await;
+    }
+
+    /// Runs a call that may take `limit`, and gives it its deadline.
+    async fn in_turn<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        limit: Duration,
+        call: impl FnOnce(Instant) -> F,
+    ) -> Result<T, Error> {
+        let limit = limit.min(LONGEST_CALL);
+        let Some(turns) = &self.turns else { return call(Instant::now() + limit).await };
+        let turn = turns.take(limit).await.ok_or_else(|| self.silent(limit))?;
+        call(turn.deadline).await.inspect(|_| turn.note_answer())
     }
 
     pub fn url(&self) -> String {
@@ -140,13 +169,16 @@ impl Rpc {
         limit: Duration,
     ) -> Result<T, Error> {
         let is_silent = async {
+            sleep(limit / 8).await;
+            let limit = limit - limit / 8;
             let (probe, ()) = tokio::join!(self.call_within::<Lengths>("tw_lengths", [(); 0], limit), sleep(limit));
             matches!(probe, Err(Error::NoAnswer { .. } | Error::Unreachable { .. }))
         };
+        let node = self.out_of_turn();
         tokio::select! {
             biased;
             true = is_silent => Err(self.silent(limit)),
-            result = self.call_within(method, params, limit + upload_time(bytes)) => result,
+            result = node.call_within(method, params, limit + upload_time(bytes)) => result,
         }
     }
 
@@ -193,7 +225,8 @@ impl Rpc {
             let response = self.send(self.posting(path, body)).await?;
             Ok((response.status(), self.receive(response.into_body()).await?))
         };
-        timeout(limit, exchange).await.map_err(|_| self.silent(limit))?
+        self.in_turn(limit, async |deadline| timeout_at(deadline, exchange).await.map_err(|_| self.silent(limit))?)
+            .await
     }
 
     pub async fn status(&self) -> Result<Status, Error> {
@@ -229,11 +262,14 @@ impl Rpc {
 
     /// The answer must begin within `limit`, and then has as long as the line needs.
     async fn transfer(&self, request: HttpRequest, limit: Duration) -> Result<(StatusCode, Vec<u8>), Error> {
-        let response = timeout(limit, self.send(request)).await.map_err(|_| self.silent(limit))??;
-        let status = response.status();
-        let size = |body: &Result<Vec<u8>, Error>| body.as_ref().map_or(0, Vec::len);
-        let body = self.allowance.spend(self.receive(response.into_body()), size).await;
-        Ok((status, body.ok_or_else(|| self.too_slow())??))
+        let transfer = async |deadline| {
+            let response = timeout_at(deadline, self.send(request)).await.map_err(|_| self.silent(limit))??;
+            let status = response.status();
+            let size = |body: &Result<Vec<u8>, Error>| body.as_ref().map_or(0, Vec::len);
+            let body = self.allowance.spend(self.receive(response.into_body()), size).await;
+            Ok((status, body.ok_or_else(|| self.too_slow())??))
+        };
+        self.in_turn(limit, transfer).await
     }
 
     /// The messages of the block that has queued the one asked for.
@@ -278,7 +314,9 @@ impl Rpc {
     async fn send(&self, request: HttpRequest) -> Result<hyper::Response<Incoming>, Error> {
         let mut request = request.map_err(io::Error::other)?;
         self.address.add_credentials(&mut request)?;
-        self.http.request(request).await.map_err(|error| {
+        // A second copy of a large call would split a slow line.
+        let is_small = request.body().size_hint().lower() <= SMALL_CALL_BYTES as u64;
+        self.pool.request(request, is_small).await.map_err(|error| {
             let why = root_cause(&error);
             if error.is_connect() { Error::Unreachable { url: self.url(), why } } else { self.no_answer(why) }
         })

@@ -22,6 +22,9 @@ const PAUSE_MS = 250;
 /** The time between two second opinions. It doubles whenever one ends a turn in which no page fitted. */
 const PATIENCE_MS = { least: 2000, most: 128_000 };
 
+/** Even an idle chain has events in this long, or at the settled level in a block's time more. */
+const STALL_MS = 60_000;
+
 /** After a long halt one slot can bring any number of messages. The caller gets them about so many at a time. */
 const MAX_HELD_EVENTS = 1 << 14;
 
@@ -32,7 +35,7 @@ export interface FeedOptions {
   level?: Exclude<Level, "signed">;
   /** Ends the feed, with no error. */
   signal?: AbortSignal;
-  /** Called whenever a node fails. The feed goes on with the next node, unless this throws. */
+  /** Called whenever a node fails, and after each minute with no event. The feed goes on with the next node, unless this throws. */
   onError?: (error: NoAnswerError) => void;
 }
 
@@ -58,8 +61,9 @@ export class FeedReader {
     const [end, isOver] = [() => (over.abort(), this.#turn.abort()), () => outer?.aborted];
     outer?.addEventListener("abort", end);
     this.#seekOpinions(over.signal).catch(() => undefined);
+    const stallMs = STALL_MS + (this.#track.wanted.level === "settled" ? this.verifier.genesis.block_ms : 0);
     try {
-      for (let fruitless = 0; !isOver();) {
+      for (let [fruitless, quietSince] = [0, performance.now()]; !isOver();) {
         const [began, url, { signal }] = [performance.now(), this.nodes.first, (this.#turn = new AbortController())];
         let restMs = await this.nodes.askFirst(signal, this.#step).catch((error: unknown) => {
           if (signal.aborted) return 0;
@@ -76,7 +80,11 @@ export class FeedReader {
         }
         if (this.#opinion) this.#takeLevels(this.#opinion);
         this.#opinion = undefined;
-        for (const event of this.#track.events.splice(0)) if (!isOver()) yield event;
+        const events = this.#track.events.splice(0);
+        for (const event of events) if (!isOver()) yield event;
+        const isStalled = events.length === 0 && performance.now() > quietSince + stallMs;
+        if (isStalled) onError?.(new NoAnswerError(new Map([[url, new Error("no node brings the feed any further")]])));
+        if (isStalled || events.length > 0) quietSince = performance.now();
         const leftMs = began + restMs - performance.now();
         if (leftMs > 0) await sleep(leftMs, over.signal).catch(() => undefined);
       }

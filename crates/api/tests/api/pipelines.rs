@@ -6,8 +6,8 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use tidewater_client::{Client, Error, Verifier, stream};
-use tidewater_rules::{Level, Promise, Refusal};
+use tidewater_client::{Client, Error, Outcome, Verifier, stream};
+use tidewater_rules::{Level, Promise, Refusal, Slot};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -215,4 +215,59 @@ async fn a_proxy_that_drops_an_upgrade_is_named() {
     assert!(reading.contains("a proxy has dropped the WebSocket upgrade"), "{reading}");
     let streaming = stream::connect(&proxy.address, false).await.err().unwrap().to_string();
     assert!(streaming.contains("a proxy has dropped the stream's upgrade"), "{streaming}");
+}
+
+#[tokio::test]
+async fn sends_that_time_out_together_and_their_lookups_open_few_connections() {
+    let world = World::new();
+    let node = Node::start(&world).acting(Conduct::Ignoring);
+    let proxy = Proxy::before(&node, &[]).await;
+    let client = Client::new(genesis(), [&proxy.address]).unwrap().with_timeout(Duration::from_secs(2));
+    let sent = world.transactions(500, 0);
+    let verdicts = join_all(sent.iter().map(|transaction| client.submit(transaction, Level::Saved))).await;
+    assert!(verdicts.iter().all(|verdict| matches!(verdict, Err(Error::Unknown { .. }))));
+    assert!(proxy.count("tw_lookup") <= 60, "{} lookups", proxy.count("tw_lookup"));
+    join_all(sent.iter().map(|transaction| client.lookup(transaction.id()))).await;
+    let connections = proxy.sent.lock().unwrap().len();
+    assert!(connections <= 100, "{connections} connections");
+}
+
+#[tokio::test]
+async fn expired_transactions_share_the_search_of_the_log() {
+    let world = World::new();
+    let sign = |nonce| tidewater_rules::Transaction::sign(&world.chain, &user(), nonce, Slot(3), b"pay").unwrap();
+    let sent = Vec::from_iter((0..200).map(sign));
+    world.save(&sent[..1]);
+    world.save_in(Slot(5), &[]);
+    world.finalize();
+    let node = Node::start(&world);
+    let proxy = Proxy::before(&node, &[]).await;
+    let client = Client::new(genesis(), [&proxy.address]).unwrap();
+    let outcomes = join_all(sent.iter().map(|transaction| client.outcome(transaction))).await;
+    let is_ordered = outcomes.into_iter().map(|outcome| outcome.unwrap() != Outcome::NeverOrdered);
+    assert!(is_ordered.eq((0..200).map(|nonce| nonce == 0)));
+    assert!(proxy.count("GET /log") < 100, "{} reads", proxy.count("GET /log"));
+}
+
+#[tokio::test]
+async fn a_node_that_lacks_what_a_read_asks_for_keeps_its_place_for_sends() {
+    let world = World::new();
+    let (first, second) = (Node::start(&World::new()), Node::start(&world));
+    let proxy = Proxy::before(&first, &[]).await;
+    let client = Client::new(genesis(), [&proxy.address, &second.url]).unwrap().with_patience(Duration::from_secs(20));
+    let sent = world.transactions(2, 0);
+    world.save(&sent[..1]);
+    client.lookup(sent[0].id()).await.unwrap().unwrap();
+    client.submit(&sent[1], Level::Saved).await.unwrap();
+    assert_eq!(proxy.count("tw_submit"), 1);
+}
+
+#[tokio::test]
+async fn a_feed_that_no_node_brings_further_says_so() {
+    let node = Node::start(&World::new());
+    let client = Client::new(genesis(), [&node.url]).unwrap().with_timeout(Duration::from_millis(500));
+    let mut feed = client.feed(Default::default());
+    let stall =
+        async { while !feed.next().await.unwrap().is_err_and(|error| error.to_string().contains("any further")) {} };
+    tokio::time::timeout(Duration::from_secs(60), stall).await.expect("it waits in silence");
 }

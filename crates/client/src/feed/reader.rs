@@ -42,12 +42,17 @@ pub(super) struct Reader {
     patience: Duration,
     /// Where the feed stood at the last opinion.
     stood: Position,
+    /// When it next reports that nothing has come, unless an event does.
+    stalled_at: Instant,
 }
 
 impl Reader {
     pub fn new(client: Client, track: Track, out: mpsc::Sender<Batch>) -> Reader {
-        let (nodes, stood, opinion) = (client.round().collect(), track.position(), std::future::pending().boxed());
-        Reader { client, track, out, nodes, opinion, opinions: 0, patience: LEAST_PATIENCE, stood }
+        // A feed has one long poll open, which must not wait for other calls.
+        let nodes = client.round().map(|(place, node)| (place, node.out_of_turn()));
+        let (nodes, stood, opinion) = (nodes.collect(), track.position(), std::future::pending().boxed());
+        let stalled_at = Instant::now() + longest_silence(&client, &track);
+        Reader { client, track, out, nodes, opinion, opinions: 0, patience: LEAST_PATIENCE, stood, stalled_at }
     }
 
     pub async fn run(mut self, until: Option<Position>) {
@@ -57,6 +62,10 @@ impl Reader {
             let (began, node) = (Instant::now(), self.nodes[0].1.clone());
             let stepped = self.step(&node).await;
             self.flush().await;
+            if Instant::now() >= self.stalled_at {
+                _ = self.out.send(Err(Error::timed_out("no node brings the feed any further"))).await;
+                self.stalled_at = Instant::now() + Duration::from_millis(POLL_MS);
+            }
             failures = match stepped {
                 Err(_) => failures + 1,
                 // The next read shows whether this node has failed.
@@ -81,6 +90,7 @@ impl Reader {
     async fn flush(&mut self) {
         if !self.track.events.is_empty() {
             _ = self.out.send(Ok(std::mem::take(&mut self.track.events))).await;
+            self.stalled_at = Instant::now() + longest_silence(&self.client, &self.track);
         }
     }
 
@@ -189,4 +199,10 @@ impl Reader {
         self.seek_opinion();
         turn > 0
     }
+}
+
+/// Even an idle chain has events, but those of the settled log come only with each block.
+fn longest_silence(client: &Client, track: &Track) -> Duration {
+    let is_settled = track.wanted().level == Level::Settled;
+    client.timeout + Duration::from_millis(if is_settled { client.verifier().genesis().block_ms } else { 0 })
 }

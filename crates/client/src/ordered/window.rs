@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{Client, Error, pipeline::Offered, rpc::upload_time};
+use crate::{Client, Error, pipeline::Offered, retry::Setback, rpc::upload_time};
 
 /// How many may be offered at first, and after a failure. Each promise adds one, so a gateway that refuses is not flooded with repeats.
 const FIRST_SIZE: usize = 32;
@@ -70,7 +70,7 @@ impl Window {
 
     fn offer_more(&mut self) {
         if self.offered_bytes == 0 {
-            self.place = self.client.place_in_use();
+            self.place = self.client.best_gateway();
         }
         let (pipeline, patience) = (self.client.pipeline(self.place, Level::Saved), self.client.patience);
         while self.offers.len() < self.size
@@ -92,6 +92,9 @@ impl Window {
             }
             Err(error) => {
                 let has_left = oldest.has_left || !matches!(error, Error::Unreachable { .. });
+                if Setback::of(&error) != Setback::Verdict {
+                    self.client.leave_gateway(self.place);
+                }
                 self.go_back();
                 self.client.deliver(&oldest.transaction, Level::Saved, has_left).await
             }
@@ -117,7 +120,6 @@ impl Window {
     }
 
     fn go_back(&mut self) {
-        self.client.leave(self.place);
         self.unsaved.iter_mut().zip(self.offers.drain(..)).for_each(|(unsaved, _)| unsaved.has_left = true);
         (self.offered_bytes, self.size) = (0, FIRST_SIZE);
     }

@@ -39,6 +39,8 @@ pub(super) async fn submit(node: Rpc, level: Level, mut offers: Vec<Offer>) {
     let verdicts = tokio::select! {
         verdicts = node.call_each("tw_submit", &calls, limit) => verdicts,
         () = all_gone => return,
+        // Four on dead connections would hold up all others.
+        _ = async { tokio::join!(node.given_up(), tokio::time::sleep(sending)) } => Err(node.no_answer("a new connection has answered sooner")),
     };
     let verdicts = verdicts.unwrap_or_else(|error| offers.iter().map(|_| Err(copy(&error, &node))).collect());
     for (offer, verdict) in offers.into_iter().zip(verdicts) {

@@ -11,8 +11,9 @@ use tokio::{
 use super::{Offer, Verdict};
 use crate::{
     Error, Rpc,
+    connections::DOUBT,
     files::invalid,
-    rpc::{CALL_TIME, IDLE_TIME, upload_time},
+    rpc::{IDLE_TIME, upload_time},
     stream::{Answer, Receiver, Sender},
     wire::{Cause, RpcError},
 };
@@ -20,8 +21,8 @@ use crate::{
 const MAX_UNWRITTEN_BYTES: usize = 256 << 10;
 /// A gateway answers within 90 s. Ending the stream after that bounds what it remembers.
 const MAX_AGE: Duration = Duration::from_secs(100);
-/// When the whole chain resumes, a new connection can be first by chance. The stream then answers within this time too.
-const DOUBT: Duration = Duration::from_millis(100);
+/// A stream outlasts a stall of the chain, or all its transactions would be sent again. A new connection shows sooner if it is dead.
+const SILENCE: Duration = Duration::from_secs(20);
 const REVIEW: Duration = Duration::from_millis(500);
 
 /// It stays when its caller has gone, since its id is needed to check the answers of its neighbours.
@@ -71,7 +72,7 @@ impl SharedStream {
     }
 
     pub fn push(&mut self, Offer { transaction, wait, caller }: Offer) {
-        let (sent_at, silence) = (Instant::now(), wait.max(CALL_TIME) + upload_time(transaction.bytes().len()));
+        let (sent_at, silence) = (Instant::now(), wait.max(SILENCE) + upload_time(transaction.bytes().len()));
         if self.pending.is_empty() {
             self.quiet_since = sent_at;
         }

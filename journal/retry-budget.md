@@ -1,0 +1,31 @@
+# One budget for a client's second offers
+
+The shipped clients kept an overload alive ([the bug](bugs/clients-keep-an-overload-alive.md)). Each send had its own timer, and went round the gateways by itself.
+The policy is now one piece of logic for each language, with no I/O and no clock: `crates/client/src/retry.rs` and `clients/typescript/src/retry.ts`.
+
+Two needs pull against each other. When the whole chain is slow, almost nothing may be sent again. When one gateway is dead, thousands of sends must leave it within a second.
+At first the two look alike. A probe tells them apart: if another gateway saves a later offer at once, the trouble is the first one's, and its sends move without paying.
+
+| Rule | Why |
+| --- | --- |
+| A new send earns a tenth of a second offer. Hedges, retries and last lookups pay. | It bounds the extra work, whatever its cause. |
+| A retry that saves what no gateway held earns 1.5. | A full pipe makes no new sends, so its refused ones would return at 1.5 a second. A second copy of a held transaction earns nothing, or it would feed itself in an overload. |
+| While refused sends wait for the budget, hedges get none. | Hedges come earlier, and would take it all. |
+| A turn starts when the offers ahead are answered. Each answer accounts for the time that a line of 200 kbit/s needs. | The client's own queue does not count, and a gateway that trickles still becomes late. |
+| Patience is twice the gateway's usual wait, from 1 to 4 s. | Without the cap, a slow liar could buy any patience. |
+| A gateway that has failed gets two second offers a second. For a silent one, those take a new connection. | So a stream can wait out a stall of 20 s, where it ended after 5 s and had everything sent again. |
+
+## Options that lost
+
+Only the first two were run, by the tester who found the bug. The others lost on paper.
+
+- **Five seconds of patience** ended the overload in 2 runs of 2, and makes every failover five times as slow.
+- **A pause from 1 s after each failure** did so in 1 of 1. It still sends everything in flight again, and delays the move from a dead gateway.
+- **A plain budget with no free move.** At 5,000 sends in flight and a budget that doubles, leaving a dead gateway takes 11 more round trips.
+- **The lab's own rule,** to move all sends once after 300 ms of silence. A stall of the chain then doubles the work when it ends.
+- **Hedges that discount the client's queue.** A deep queue and a steadily slow gateway look alike from above the socket, and only trying another gateway tells. So hedges are as they were, and a slow uplink can still move a client to another gateway.
+
+## What remains for the nodes
+
+- A client with one send still makes about five offers in a stall of 8 s, since it must leave a dead gateway within a second. Only a gateway's word that the whole chain is slow can stop that.
+- Nothing slows a client's *new* sends. A gateway takes everything while the log stands still, and checks a repeat's signature before it knows it for one.
