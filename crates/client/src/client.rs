@@ -21,7 +21,7 @@ use crate::{
     connections::Turns,
     error::require,
     pipeline::Pipeline,
-    retry::Retries,
+    retry::{PATIENCE, Retries},
     rpc::CALL_TIME,
     search::Searches,
     uploads::Uploads,
@@ -112,7 +112,7 @@ impl Client {
             reading_turn: Arc::default(),
             epoch_turn: Arc::default(),
             height: Arc::default(),
-            patience: Duration::from_secs(1),
+            patience: PATIENCE,
             timeout: Duration::from_secs(60),
         })
     }

@@ -19,6 +19,8 @@ use tidewater_rules::Refusal;
 use self::health::Health;
 use crate::{Error, Ranking, wire::Cause};
 
+/// How long a gateway may be silent, unless a client is told otherwise.
+pub const PATIENCE: Duration = Duration::from_secs(1);
 /// The pause after a setback doubles from what the gateway asks for, within these bounds. A gateway may ask for more.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
