@@ -154,7 +154,9 @@ test("expired transactions share the search of the log, and wait out a node's li
   });
   const client = new Client(genesis, [url]);
   await assert.rejects(client.submit(transaction("1", 40).bytes, { timeoutMs: 60_000 }), ExpiredError);
-  const outcomes = await Promise.all(many(200, async (n) => (await client.outcome(transaction(`${n}`, 40).bytes)).outcome));
+  const outcomes = await Promise.all(
+    many(200, async (n) => (await client.outcome(transaction(`${n}`, 40).bytes)).outcome),
+  );
   assert.deepEqual(outcomes, ["ordered", ...many(199, () => "never_ordered")]);
   assert(seen.promises < 100, `${seen.promises} calls`);
 });
