@@ -146,9 +146,12 @@ test("no lie on a stream is passed on, and its sends move to the next gateway", 
 test("a send that finds no stand-in seldom looks again", async (t) => {
   const nodes = new Nodes(["http://a.invalid", "http://b.invalid"], new Client(genesis).verifier);
   const send = (attempt: () => Promise<void>) =>
-    nodes.send({ timeoutMs: 10_000, hedgeMs: 5000 }, attempt, { attempt, hasWon: () => undefined });
+    nodes.send(
+      { timeoutMs: 10_000, hedgeMs: 5000 },
+      { bytes: 200, isHedged: true, attempt, reconnect: () => undefined },
+    );
   await send(() => Promise.resolve());
-  nodes.demote("http://b.invalid");
+  nodes.leave("http://b.invalid");
   const looks = t.mock.method(Ranking.prototype, "hedge");
   await send(() => new Promise((resolve) => setTimeout(resolve, 600)));
   assert(looks.mock.callCount() >= 1 && looks.mock.callCount() <= 7, `${looks.mock.callCount()} looks`);
@@ -226,4 +229,10 @@ test("a URL's credentials go with every request, and into no message", async (t)
   gateway.takes = () => false;
   const isDiscreet = (error: unknown) => error instanceof UnconfirmedError && !error.message.includes("cret");
   await assert.rejects(client.send(user, "x", { timeoutMs: 200 }), isDiscreet);
+});
+
+test("a malformed URL's password goes into no message", () => {
+  const isDiscreet = (error: unknown) => error instanceof TypeError && !/alice|cret/.test(inspect(error));
+  for (const password of ["secret/secret", "secret#secret", "secret?secret", "12/secret", "a@b/secret"])
+    assert.throws(() => new Client(genesis, [`https://alice:${password}@gw.invalid`]), isDiscreet);
 });

@@ -48,7 +48,7 @@ mod withdrawal;
 pub use arming::ArmVote;
 pub use bench::{BENCH_RULES, Bench};
 pub use block::{Block, LedgerSigned, LedgerStatement, SignedBlock, SignedEpoch};
-pub use board::{Anchor, Board, EVIDENCE_RULES, Errand, Missing, POST_BYTES, Post, SignOff};
+pub use board::{Anchor, Board, EVIDENCE_RULES, Errand, Holdings, Missing, POST_BYTES, Post, SignOff};
 pub use certificate::{Certificate, Vote, VoteKind};
 pub use crypto::{Batch, ChainId, PublicKey, Purpose, Scheme, SecretKey, Signature, SignatureCheck, Verify};
 pub use duty::{Duty, MAX_WITNESSES, WitnessRule, Witnesses};
@@ -74,7 +74,7 @@ pub use record::{Notes, Record, Recovered, Votes};
 pub use refusal::Refusal;
 pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, quorum};
 pub use seal::{MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Report, Seal, SignedSeal};
-pub use seats::PROVIDER_RULES;
+pub use seats::{PROVIDER_RULES, losses::LOSS_RULES};
 pub use slot::Slot;
 pub use terms::{FIRST_NAMED_RULES, LATEST_RULES, OLDEST_RUNNING_RULES, QUEUE_RULES, STAMPED_RULES, Terms};
 pub use transaction::{
