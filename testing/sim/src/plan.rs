@@ -211,6 +211,8 @@ pub struct Plan {
     pub successors_percent: u32,
     /// How long operators let a sign-off wait for the same part of the log before they give that up.
     pub patience_ms: u64,
+    /// Whether a sign-off may drop final fragments, if they are on no disk any more and the ledger lacks them.
+    pub may_destroy_final: bool,
     /// All faults that have an end are undone by this time.
     pub heal_ms: u64,
     pub faults: Vec<Fault>,
@@ -249,6 +251,7 @@ impl Plan {
             busiest_gets_all: false,
             successors_percent: 0,
             patience_ms: 3_000,
+            may_destroy_final: false,
             heal_ms: 10 * SLOT_MS,
             faults: Vec::new(),
             faults_at_resize: Vec::new(),

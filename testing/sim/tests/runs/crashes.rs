@@ -233,17 +233,36 @@ fn a_sign_off_restarts_the_chain_after_random_losses() {
 
 /// The survivors, if any, have been away, so no disk shows how far the others have voted.
 /// Operators sign off too low a slot first, or at once the one that the statuses name.
+///
+/// What became final just before the loss can be on those disks alone. Nothing else may be lost.
 #[test]
 fn no_sign_off_makes_gateways_contradict_the_votes_that_they_have_forgotten() {
     for (wiped, away) in [(&[0, 1, 2, 3, 4, 5, 6, 7][..], &[][..]), (&[0, 1, 2, 3, 4, 5], &[6, 7])] {
         for too_low_first in [false, true] {
-            let plan = Plan { heal_ms: 26_000, ..Plan::calm(0, 8).without_fees() }
-                .with(2_500, Hosts(away), PowerLoss, Some(11_000))
-                .with(13_000, Hosts(wiped), Wipe, Some(500))
-                .with(23_000, All, SignOffHighest, None);
-            let plan = if too_low_first { plan.with(15_000, All, SignOffSlot(2), None) } else { plan };
-            let violations = run(&plan, false).violations;
-            assert_eq!(violations, Vec::<String>::new(), "{away:?} away, too low first: {too_low_first}");
+            each_seed(16, |seed| {
+                let plan = Plan { heal_ms: 26_000, may_destroy_final: true, ..Plan::calm(seed, 8) }
+                    .with(2_500, Hosts(away), PowerLoss, Some(11_000))
+                    .with(13_000, Hosts(wiped), Wipe, Some(500))
+                    .with(23_000, All, SignOffHighest, None);
+                if too_low_first { plan.with(15_000, All, SignOffSlot(2), None) } else { plan }
+            });
         }
+    }
+}
+
+/// Six of eight make entries final while the other two and the ledger are down. Gateway 5 then loses its disk like the rest,
+/// or is away with it until after the sign-off.
+#[test]
+fn the_checks_excuse_the_loss_of_a_final_fragment_only_if_no_disk_has_it() {
+    for (action, for_ms) in [(Wipe, 500), (BackUp, 22_000)] {
+        let plan = Plan { heal_ms: 36_000, may_destroy_final: true, ..Plan::calm(0, 8) }
+            .with(2_500, Hosts(&[6, 7]), PowerLoss, Some(11_000))
+            .with(9_000, All, LedgerDown, Some(5_000))
+            .with(13_000, Hosts(&[0, 1, 2, 3, 4]), Wipe, Some(500))
+            .with(13_000, Hosts(&[5]), action, Some(for_ms))
+            .with(23_000, All, SignOffHighest, None);
+        let outcomes = [run(&plan, false)];
+        let is_reported = outcomes[0].violations.iter().any(|found| found.contains("another final log"));
+        assert_eq!((count(&outcomes, "final fragment destroyed") > 0, is_reported), (action == Wipe, action != Wipe));
     }
 }
