@@ -76,6 +76,7 @@ impl NodeBackend {
         let word = LedgerWord {
             unix_ms: ahead_ms.map(|ahead_ms| now.unix_ms.saturating_sub_signed(ahead_ms)),
             is_superseded: *is_superseded,
+            is_out_of_reach: !self.settler.status().connected,
             is_asking: self.posted.get().is_none() || is_superseded.is_none(),
             ..self.posted.get().copied().unwrap_or_default()
         };

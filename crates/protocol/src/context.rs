@@ -15,6 +15,11 @@ use crate::{Delivery, Event, LedgerWord, Message, Moment, Now, Output, Span};
 /// A gateway runs many times a second, so a gap of this length is a pause.
 const PAUSE: Span = Span::from_ms(500);
 
+/// A ledger that works brings a block at most this much after its time.
+const BLOCK_SLACK: Span = Span::from_ms(3_000);
+/// A sound disk has ended a sync by then.
+const SLOW_SYNC: Span = Span::from_ms(20);
+
 pub(crate) struct Context {
     /// The part that the saving path gets. Only `authority` opens the whole safety core in it.
     pub saving: tidewater_saving::Context,
@@ -29,8 +34,9 @@ pub(crate) struct Context {
     pub disk_has_stalled: bool,
     /// The last one, and when it came.
     pub ledger: (LedgerWord, Moment),
-    /// The ledger's latest.
+    /// The ledger's latest, and when it came.
     pub block: Option<Arc<SignedBlock>>,
+    pub block_at: Moment,
 }
 
 impl Deref for Context {
@@ -61,6 +67,7 @@ impl Context {
             disk_has_stalled: false,
             ledger: (LedgerWord::default(), now),
             block: None,
+            block_at: now,
         }
     }
 
@@ -100,6 +107,11 @@ impl Context {
             Some(false) => self.confirm_disk(),
             _ => {}
         }
+    }
+
+    pub fn has_ledger(&self) -> bool {
+        !self.ledger.0.is_out_of_reach
+            && self.since(self.block_at) <= self.schedule.genesis().block_ms * MS + BLOCK_SLACK
     }
 
     pub fn keys(&self, gateways: impl IntoIterator<Item = GatewayId>) -> Vec<PublicKey> {
@@ -160,8 +172,16 @@ impl Context {
         }
     }
 
+    /// How long its oldest statement has waited for a sync.
+    fn sync_wait(&self) -> Span {
+        self.saving.deferred.front().map_or(Span::ZERO, |oldest| self.since(oldest.began))
+    }
+
+    pub fn disk_is_slow(&self) -> bool {
+        self.sync_wait() > SLOW_SYNC
+    }
+
     pub fn disk_is_stuck(&self) -> bool {
-        self.disk_has_stalled
-            || self.saving.deferred.front().is_some_and(|oldest| self.since(oldest.began) > 1_000 * MS)
+        self.disk_has_stalled || self.sync_wait() > 1_000 * MS
     }
 }

@@ -98,6 +98,8 @@ pub struct LedgerWord {
     pub is_superseded: Option<bool>,
     /// The node is asking for those.
     pub is_asking: bool,
+    /// Its last attempt to follow the ledger has failed.
+    pub is_out_of_reach: bool,
 }
 
 /// A snapshot, from `Node::status`.

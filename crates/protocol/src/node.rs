@@ -29,6 +29,13 @@ pub(crate) struct Base {
     pub recency: Recency,
 }
 
+impl Base {
+    /// A running chain makes a checkpoint every second.
+    pub fn lacks_finality(&self, now: Moment) -> bool {
+        now.since(self.chain.final_at) > 3 * BEHIND
+    }
+}
+
 pub struct Node {
     base: Base,
     gateway: Option<Gateway>,
@@ -97,7 +104,9 @@ impl Node {
             return Some(UnreadyReason::RetiredRules);
         }
         let Some(gateway) = gateway else {
-            return ctx.disk_is_stuck().then_some(UnreadyReason::DiskStuck).or(of_the_log);
+            // A leader and its witnesses can go on saving behind a partition, on a branch that the rest have given up.
+            let of_the_branch = self.base.lacks_finality(now.at).then_some(UnreadyReason::NothingFinal);
+            return ctx.disk_is_stuck().then_some(UnreadyReason::DiskStuck).or(of_the_log).or(of_the_branch);
         };
         let other = of_the_log.or_else(|| gateway.why_users_should_leave(&self.base));
         let other = other.or_else(|| gateway.lacks_voters(&self.base).then_some(UnreadyReason::NoQuorum));

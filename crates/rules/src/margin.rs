@@ -35,12 +35,13 @@ pub struct Margin {
 }
 
 impl Margin {
-    /// `None` past the end of the schedule.
-    pub fn of(schedule: &Schedule, running: Slot, voters: &Voters) -> Option<Margin> {
+    /// `None` past the end of the schedule. Unless the chain `has_ledger`, it needs a [wide quorum](Epoch::wide_quorum).
+    pub fn of(schedule: &Schedule, running: Slot, voters: &Voters, has_ledger: bool) -> Option<Margin> {
+        let quorum = |epoch: &Epoch| if has_ledger { epoch.quorum() } else { epoch.wide_quorum(schedule.genesis()) };
         let apart = out_of_touch(voters);
         let counted = BTreeSet::from_iter(voters.keys().copied().filter(|id| !apart.contains(id)));
         let up = |epoch: &Epoch| epoch.members.iter().filter(|member| counted.contains(&member.id)).count();
-        let beyond_quorum = |epoch: &Epoch| up(epoch) as i64 - epoch.quorum() as i64;
+        let beyond_quorum = |epoch: &Epoch| up(epoch) as i64 - quorum(epoch) as i64;
         let epoch =
             schedule.epochs().filter(|epoch| epoch.end_slot > running).min_by_key(|epoch| beyond_quorum(epoch))?;
 
@@ -57,7 +58,7 @@ impl Margin {
         Some(Margin {
             spare,
             up: up(epoch),
-            quorum: epoch.quorum(),
+            quorum: quorum(epoch),
             from_slot: Some(epoch.first_slot).filter(|first| *first > running),
             apart,
             unchecked: counted.iter().copied().filter(|id| voters[id].is_none()).collect(),

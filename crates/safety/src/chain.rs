@@ -72,6 +72,8 @@ pub struct Chain {
     pub(crate) best: Arc<Certificate>,
     /// When `best` last rose.
     pub progress_at: Moment,
+    /// When the checkpoint last rose.
+    pub final_at: Moment,
     /// Whom the last opening that the log has taken in this run benches.
     pub(crate) benched: Option<(Slot, Bench)>,
     pub changes: Vec<Change>,
@@ -100,6 +102,7 @@ impl Chain {
             best: checkpoint.clone(),
             checkpoint,
             progress_at: now,
+            final_at: now,
             benched: None,
             changes: Vec::new(),
             links: HashMap::default(),
@@ -360,6 +363,7 @@ impl Chain {
             (Some(place), VoteKind::Checkpoint) => {
                 core.store(Record::Certificate(certificate.clone()));
                 self.finalize(place + 1, certificate);
+                self.final_at = core.now;
             }
         }
         self.assert_levels();

@@ -7,7 +7,7 @@ use tidewater_rules::{LATEST_RULES, Margin, Slot};
 
 use crate::{Action::*, Fault, Plan, Target::*, world::World};
 
-static HOSTS: [usize; 16] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
+static HOSTS: [usize; 20] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19];
 
 impl World<'_> {
     fn status_of(&self, index: usize) -> Status {
@@ -26,7 +26,7 @@ impl World<'_> {
         };
         let status = self.status_of(index);
         let voters = status.attendance.voters?.into_iter().map(|id| (id, Some(misses(id)))).collect();
-        Margin::of(&self.hosts[index].schedule, status.slot, &voters)
+        Margin::of(&self.hosts[index].schedule, status.slot, &voters, status.attendance.has_ledger)
     }
 
     /// Runs for `ms`, or until `done` holds after any happening, which it says.
@@ -96,6 +96,71 @@ fn the_chain_bears_every_stop_that_the_status_allows() {
     let seeds = |outcome| Vec::from_iter(outcomes.iter().filter(|(_, found)| *found == outcome).map(|(seed, _)| *seed));
     assert_eq!(seeds(Some(false)), [0; 0]);
     assert!(seeds(Some(true)).len() >= 10 && seeds(None).len() >= 10, "{outcomes:?}");
+}
+
+/// A set that is large enough for the ledger to matter, with some gateways down or starting. In half of them the ledger is down too.
+fn weakened(seed: u64) -> Plan {
+    let rng = &mut Rng::with_seed(seed);
+    let gateways = rng.usize(16..=20);
+    let mut plan = Plan { lookahead_slots: 60, bursts_per_s: 1, heal_ms: 90_000, ..Plan::calm(seed, gateways) };
+    for host in 1..=rng.usize(2..=gateways / 3) {
+        let (at_ms, target) = (1_000 + 1_500 * host as u64, Hosts(&HOSTS[host..=host]));
+        plan.add(at_ms, target, PowerLoss, rng.choice([None, None, None, Some(15_900 - at_ms)]).unwrap());
+    }
+    if seed.is_multiple_of(2) { plan.with(10_000, All, LedgerDown, None) } else { plan }
+}
+
+/// Stops as many gateways as gateway 0 says that the chain can spare, each once it says that it is safe to stop. Gives their number,
+/// and whether later slots still become final.
+fn stop_all_spare(plan: &Plan) -> (usize, bool) {
+    let mut world = world_at(plan, 16_000);
+    let mut up = Vec::from_iter((0..plan.gateways).filter(|host| world.hosts[*host].process.is_some()));
+    assert!(up.iter().all(|host| !world.status_of(*host).safe_to_stop), "none is stopping in seed {}", plan.seed);
+    let spare = world.margin_of(0).map_or(0, |margin| margin.spare.max(0) as usize);
+    Rng::with_seed(plan.seed).shuffle(&mut up);
+    for &host in &up[..spare] {
+        let now = world.hosts[host].now(world.time);
+        world.hosts[host].process.as_mut().unwrap().machine.handle(now, Input::Drain);
+        world.run_for(10_000, |world| world.status_of(host).safe_to_stop);
+        world.inflict(Fault { at_ms: 0, target: Hosts(&HOSTS[host..=host]), action: BackUp, for_ms: None });
+    }
+    let later = world.oracle.highest_saved.slot + 2;
+    let is_past = |world: &World| world.hosts.iter().any(|host| host.disk.checkpoint().position().slot >= later);
+    (spare, spare == 0 || world.run_for(50_000, is_past))
+}
+
+#[test]
+fn the_chain_goes_on_without_all_that_it_can_spare_whether_or_not_the_ledger_is_up() {
+    let outcomes: Vec<_> = (0..24).into_par_iter().map(|seed| stop_all_spare(&weakened(seed))).collect();
+    assert!(outcomes.iter().all(|(_, goes_on)| *goes_on), "{outcomes:?}");
+    for first in 0..2 {
+        assert!(outcomes[first..].iter().step_by(2).filter(|(stops, _)| *stops > 0).count() >= 4, "{outcomes:?}");
+    }
+}
+
+#[test]
+fn a_gateway_calls_no_other_silent_before_or_as_it_enters_the_set() {
+    let plan = Plan { spares: 1, epoch_slots: 2, lookahead_slots: 4, heal_ms: 40_000, ..Plan::calm(0, 8) };
+    let plan = plan.with(10_000, All, Join, None);
+    let mut world = world_at(&plan, 100);
+    let accuses = |world: &World| {
+        let peers = world.status_of(8).attendance.peers;
+        peers.iter().any(|peer| matches!(peer.condition, Condition::Down | Condition::Unheard))
+    };
+    assert!(!world.run_for(20_000, accuses));
+    assert_eq!(world.status_of(8).attendance.peers.len(), 8);
+}
+
+/// The leader and all its witnesses are cut off, with the followers. They go on saving, and nothing becomes final.
+#[test]
+fn a_follower_is_not_ready_on_a_branch_that_does_not_become_final() {
+    let plan = Plan { followers: 1, heal_ms: 30_000, ..Plan::calm(0, 20) };
+    let plan = plan.with(4_500, Bystanders(20), Isolate, Some(20_000));
+    let mut world = world_at(&plan, 4_400);
+    assert!(world.status_of(20).ready);
+    world.run_for(4_000, |_| false);
+    assert!(!world.run_for(12_000, |world| world.status_of(20).ready));
+    assert!(world.status_of(20).idle_ms < 1_000, "its log must still grow");
 }
 
 #[test]

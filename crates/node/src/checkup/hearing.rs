@@ -29,6 +29,7 @@ struct Grounds {
     running: Slot,
     schedule_end: Slot,
     voters: Voters,
+    has_ledger: bool,
 }
 
 pub(super) fn hear(shared: &Shared, from: PublicKey, missed: Vec<GatewayId>) {
@@ -56,11 +57,16 @@ pub fn margin(shared: &Shared, status: &Status) -> Option<Margin> {
         status.attendance.voters.as_ref()?.iter().map(|id| (*id, misses(*id))).collect()
     };
     let schedule = shared.schedule();
-    let grounds = Grounds { running: status.slot, schedule_end: schedule.end_slot(), voters };
+    let grounds = Grounds {
+        running: status.slot,
+        schedule_end: schedule.end_slot(),
+        voters,
+        has_ledger: status.attendance.has_ledger,
+    };
     let mut last = shared.hearing.last.lock();
     last.take_if(|(old, _)| *old != grounds);
     let work_out = || {
-        let margin = Margin::of(&schedule, grounds.running, &grounds.voters);
+        let margin = Margin::of(&schedule, grounds.running, &grounds.voters, grounds.has_ledger);
         (grounds, margin)
     };
     last.get_or_insert_with(work_out).1.clone()

@@ -5,17 +5,18 @@ use tidewater_rules::{Epoch, GatewayId, Slot, walk::Unresolved};
 
 use super::Gateway;
 use crate::{Moment, Span, handoff::peers::ALIVE_FOR, node::Base, recovery::stall};
-use tidewater_saving::BEHIND;
 
 /// What one gateway knows of itself and of the others.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Attendance {
     /// Why it declines to lead, while it does.
     pub declines: Option<&'static str>,
-    /// The other members of every epoch that is not over, in order of id.
+    /// The other members of every epoch that is not over, in order of id. An outsider is not spoken to, and so has none.
     pub peers: Vec<Attendee>,
-    /// Those of them that can vote, and itself if it can. An outsider is not spoken to, and cannot tell.
+    /// Those of them that can vote, and itself if it can. An outsider cannot tell.
     pub voters: Option<Vec<GatewayId>>,
+    /// The ledger answers it and makes blocks. Otherwise a handoff takes a wide quorum.
+    pub has_ledger: bool,
     /// Goes with [`crate::Status::waiting_for`].
     pub remedy: Remedy,
 }
@@ -75,6 +76,11 @@ impl Gateway {
     /// `stopped_by` is the highest slot that may have begun, if the chain has stopped.
     pub(super) fn attendance(&self, base: &Base, stopped_by: Option<Slot>) -> Attendance {
         let ctx = &base.ctx;
+        let own =
+            Attendance { declines: self.self_check.reason(), has_ledger: ctx.has_ledger(), ..Attendance::default() };
+        if !self.is_scheduled(ctx) || self.outside_at.is_some_and(|at| ctx.since(at) <= ALIVE_FOR) {
+            return own;
+        }
         let needed = stopped_by.and_then(|top| self.needed(base, top));
         let attendee = |id: GatewayId| {
             let silent_for = ctx.since(self.last_sign(id).unwrap_or(Moment::START));
@@ -95,8 +101,7 @@ impl Gateway {
             peers.iter_mut().for_each(|peer| peer.missing &= !only_waits(peer));
         }
         let voters = self.peers.audience.iter().copied().filter(|id| self.can_vote(base, *id));
-        let voters = self.is_scheduled(ctx).then(|| voters.collect());
-        Attendance { declines: self.self_check.reason(), peers, voters, remedy: Remedy::default() }
+        Attendance { peers, voters: Some(voters.collect()), ..own }
     }
 
     fn can_vote(&self, base: &Base, id: GatewayId) -> bool {
@@ -109,7 +114,7 @@ impl Gateway {
 
     /// Whether nothing becomes final for want of votes. The count alone does not show that: one that is stopping still votes.
     pub fn lacks_voters(&self, base: &Base) -> bool {
-        base.ctx.since(self.final_at) > 3 * BEHIND
+        base.lacks_finality(base.ctx.now)
             && base
                 .ctx
                 .schedule

@@ -77,8 +77,8 @@ pub(crate) struct Gateway {
     /// It takes no duty and no transaction until this is over.
     catch_up: Option<CatchUp>,
     ticked_at: Moment,
-    /// When its final log last grew.
-    final_at: Moment,
+    /// When it last found that no running or coming set has it.
+    outside_at: Option<Moment>,
     /// Something has happened that bears on the next handoff, so its logic should not wait for the tick.
     pub stirred: bool,
 }
@@ -111,7 +111,7 @@ impl Gateway {
             passed_over: false,
             catch_up: None,
             ticked_at: Moment::START,
-            final_at: ctx.now,
+            outside_at: None,
             stirred: false,
         };
         gateway.follow_schedule(ctx, chain);
@@ -207,7 +207,7 @@ impl Gateway {
                 saving.resume(&mut scope, promised);
             }
             (Input::WantSigned(wanted), _) => self.saving.want_signed(wanted),
-            (Input::Block(block), _) => base.ctx.block = Some(block),
+            (Input::Block(block), _) => (base.ctx.block, base.ctx.block_at) = (Some(block), base.ctx.now),
             (Input::Funds(funds), _) => base.ctx.saving.hear_funds(funds),
             (Input::Sponsored(bytes_per_s), _) => base.ctx.saving.budget.sponsored_bytes_per_s = bytes_per_s,
             (Input::Backlog(bytes), _) => self.saving.backlog_bytes = bytes,
@@ -265,7 +265,6 @@ impl Gateway {
     fn follow_chain(&mut self, Base { ctx, chain, .. }: &mut Base) {
         for change in &chain.changes {
             let Change::Final(fragments, _) = change else { continue };
-            self.final_at = ctx.now;
             if fragments.iter().any(|fragment| fragment.opening().is_some()) {
                 self.peers.follow_schedule(ctx, chain.root().position.slot);
             }
@@ -313,6 +312,7 @@ impl Gateway {
         self.watch_itself(base, ticked);
         if ticked {
             self.ticked_at = base.ctx.now;
+            self.outside_at = if self.is_scheduled(&base.ctx) { self.outside_at } else { Some(base.ctx.now) };
             self.rejoin(base);
             self.catch_up.take_if(|catch_up| catch_up.is_over(&base.ctx, &base.chain));
             let epoch = base.ctx.schedule.epoch(base.chain.running());

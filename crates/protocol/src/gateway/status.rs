@@ -114,7 +114,7 @@ impl Gateway {
         status.busiest = tidewater_saving::busiest(&ctx.saving, &self.peers);
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
-        let stopped = stands_still || ctx.since(self.final_at) > 3 * BEHIND;
+        let stopped = stands_still || base.lacks_finality(ctx.now);
         let wait = self.wait(base, status, stopped).map(|wait| past_retired_rules(wait, ctx.schedule.retired_below()));
         let (waiting_for, remedy) = wait.unzip();
         status.waiting_for = waiting_for;
@@ -130,8 +130,9 @@ impl Gateway {
             let since = ctx.now.saturating_sub(ALIVE_FOR);
             duty.leader != me && others.filter(|id| self.peers.is_fit(*id, slot, since)).count() >= duty.rule.receipts
         };
-        let known_to_all = self.draining_since.is_some_and(|since| ctx.since(since) > 100 * MS);
         let free = self.saving.leading().is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);
-        status.safe_to_stop = self.voter().is_none() || (known_to_all && free && status.pending == 0);
+        // The others must have had the time to hear that it is stopping.
+        let is_done = |since| self.voter().is_none() || (ctx.since(since) > 100 * MS && free && status.pending == 0);
+        status.safe_to_stop = self.draining_since.is_some_and(is_done);
     }
 }

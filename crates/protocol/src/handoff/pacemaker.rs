@@ -59,6 +59,7 @@ pub(crate) struct Pacemaker {
     started_at: Option<Moment>,
     /// It has given up on the running slot.
     failed: bool,
+    has_spoken_since_failure: bool,
     /// That slot saves nothing more, so to seal it costs nothing.
     is_dead: bool,
     /// The running slot has a saved closing.
@@ -157,6 +158,7 @@ impl Pacemaker {
         // A seal cannot be taken back, so news of an old fragment does not count as progress after one.
         self.is_dead = death.is_some() || voter.votes().sealed > self.running;
         self.failed = failure.is_some() || self.is_dead;
+        self.has_spoken_since_failure &= self.failed;
     }
 
     /// A takeover that waits for the ledger has not failed, and the next one would only wait too. A leader that dies meanwhile is
@@ -235,11 +237,14 @@ impl Pacemaker {
         // One that has sealed by itself has no new wish to speak of, and would be taken for dead.
         let is_called =
             self.said.wish > self.running && self.liveness_round.is_unanswered_by(self.speak.next(Span::ZERO));
-        let is_news = open(&presence) != open(&self.said) || has_met_limit || is_called;
+        // One whose wish to give up waits for a slow disk speaks without it, or its peers would take themselves for cut off.
+        let owes_sign_of_life = self.failed && !is_synced && ctx.disk_is_slow() && !self.has_spoken_since_failure;
+        let is_news = open(&presence) != open(&self.said) || has_met_limit || is_called || owes_sign_of_life;
         // A gateway hears its own presence, which can change its mind again. Speaking once in an instant ends any such loop.
         let period = if is_news { Span::INSTANT } else { self.liveness_round.presence_period(ctx) };
         if self.speak.due(ctx.now, period) {
             self.said = presence;
+            self.has_spoken_since_failure = self.failed;
             peers.set_clock(ctx, self.running);
             let delivery = if is_news { Delivery::Urgent } else { Delivery::Gossip };
             ctx.send(peers.audience.iter().copied(), delivery, Message::Presence(presence));

@@ -14,7 +14,7 @@ fn in_zones(zones: &str) -> Schedule {
 }
 
 fn margin(schedule: &Schedule, up: impl IntoIterator<Item = GatewayId>) -> Margin {
-    Margin::of(schedule, Slot(1), &up.into_iter().map(|id| (id, Some(Vec::new()))).collect()).unwrap()
+    Margin::of(schedule, Slot(1), &up.into_iter().map(|id| (id, Some(Vec::new()))).collect(), true).unwrap()
 }
 
 #[test]
@@ -30,7 +30,7 @@ fn only_gateways_that_hear_each_other_are_counted() {
     let count = |hears: fn(GatewayId, GatewayId) -> bool| {
         let misses = |own| Some((0..8).filter(|id| *id == 6 || *id != own && !hears(own, *id)).collect());
         let voters = [0, 1, 2, 3, 4, 5, 7].map(|own| (own, misses(own)));
-        let margin = Margin::of(&in_zones("abcdabcd"), Slot(1), &voters.into()).unwrap();
+        let margin = Margin::of(&in_zones("abcdabcd"), Slot(1), &voters.into(), true).unwrap();
         (margin.apart, margin.up, margin.spare)
     };
     assert_eq!(count(|_, _| true), (vec![], 7, 1));
@@ -42,7 +42,7 @@ fn only_gateways_that_hear_each_other_are_counted() {
 #[test]
 fn a_voter_that_has_not_said_whom_it_hears_is_named() {
     let voters = (0..8).map(|id| (id, (id != 3).then(Vec::new))).collect();
-    assert_eq!(Margin::of(&in_zones("abcdabcd"), Slot(1), &voters).unwrap().unchecked, [3]);
+    assert_eq!(Margin::of(&in_zones("abcdabcd"), Slot(1), &voters, true).unwrap().unchecked, [3]);
 }
 
 /// The alert fires below two.

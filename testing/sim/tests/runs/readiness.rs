@@ -3,7 +3,7 @@
 use tidewater_rules::Schedule;
 use tidewater_sim::{Action::*, Plan, Target::*};
 
-use crate::{can_run, duty, each_seed, seeds_with, short};
+use crate::{can_run, count, duty, each_seed, seeds_with, short};
 
 const DOWN: &[usize] = &[0, 1, 2, 3, 4, 5];
 
@@ -42,4 +42,13 @@ fn a_gateway_whose_disk_takes_no_sync_is_not_ready() {
 fn a_gateway_that_restarts_during_a_long_slot_is_ready_within_ten_seconds() {
     let plan = long_slot().with(10_000, Hosts(&[9]), PowerLoss, Some(100));
     each_seed(1, |_| plan.clone().with(20_100, Hosts(&[9]), ExpectReady(true), None));
+}
+
+/// A gateway that takes itself for cut off closes its users' streams.
+#[test]
+fn a_takeover_on_slow_disks_has_no_gateway_take_itself_for_cut_off() {
+    let outcomes = each_seed(6, |seed| {
+        short(seed, 8).with(1_000, All, SlowDisk, Some(7_500)).with(4_700, Leader, PowerLoss, Some(3_000))
+    });
+    assert_eq!((count(&outcomes, "cut off"), count(&outcomes, "takeover") >= 6), (0, true));
 }

@@ -72,7 +72,7 @@ fn a_running_chain_shows_who_is_down_and_waits_for_nobody() {
     stand_still(&mut rig, 1, |_| Some(Presence::default()));
     stand_still(&mut rig, 5, |peer| (peer != down).then(Presence::default));
     rig.base.chain.progress_at = rig.base.ctx.now;
-    rig.gateway.final_at = rig.base.ctx.now;
+    rig.base.chain.final_at = rig.base.ctx.now;
     let status = stand_still(&mut rig, 0, |_| None);
     let not_up = status.attendance.peers.iter().filter(|peer| peer.condition != Condition::Up);
     assert_eq!(Vec::from_iter(not_up.map(|peer| (peer.id, peer.condition))), [(down, Condition::Down)]);
