@@ -7,9 +7,9 @@ import { NodeError } from "./errors.js";
 import { Health } from "./health.js";
 import { Ranking } from "./ranking.js";
 
-const PAUSE_MS = { least: 50, unreachable: 250, longest: 2000, longestAsked: 5000 };
+const PAUSE_MS = { least: 50, unreachable: 250, longest: 2000, longestFault: 500, longestAsked: 5000 };
 const LOOK_MS = { least: 10, longest: 400 };
-const [REFUND, SILENT_NEIGHBOURS] = [1.5, 3];
+const [REFUND, SILENT_NEIGHBOURS] = [1.25, 3];
 const FAULTS = ["unavailable", "allowance_spent", "not_a_gateway", "method_not_found"];
 
 /** One submission of a transaction to one gateway. */
@@ -163,7 +163,7 @@ export class Retries {
 
   #offer(now: number, { latest: { bytes } }: Attempts, url: string, earnsRefund: boolean): Offer {
     const gateway = this.#health(url);
-    const needsNewConnection = Boolean(gateway.failure && gateway.probe(now) && gateway.failure.isSilence);
+    const needsNewConnection = gateway.probe(now) && Boolean(gateway.failure?.isSilence);
     return { url, needsNewConnection, at: now, bytes, earnsRefund };
   }
 
@@ -192,7 +192,9 @@ export class Retries {
     const isPausing = pause !== undefined && now < pause.until;
     const mayHave = (url: string) => {
       const [gateway, dealing] = [this.#health(url), dealings.get(url)];
-      if (gateway.failure && !gateway.mayProbe(now)) return false;
+      const isDoubted = gateway.failure ?? (!pause && !gateway.hasPassedOver(attempts.latest));
+      if (isDoubted && !gateway.mayProbe(now)) return false;
+      if (dealing && !dealing.setback && dealings.size < this.urls.length) return false;
       if (dealing) return !isPausing && dealing.setback?.pauseMs !== null;
       return !(isPausing && attempts.latestSetback?.kind === "refusal" && attempts.setbacks > 1);
     };
@@ -223,9 +225,11 @@ export class Retries {
   noteSetback(now: number, attempts: Attempts, offer: Offer, setback: Setback) {
     if (setback.kind === "refusal") this.#health(offer.url).noteRefusal(now, offer);
     else this.leave(now, offer.url);
+    const isBusy = setback.kind === "refusal" && setback.pauseMs !== null;
     if (offer.url !== attempts.latest.url || offer === attempts.latest) attempts.note(offer.url, 0, setback);
     if (offer !== attempts.latest) return;
-    attempts.pause = { from: now, until: now + backOff(setback.pauseMs ?? 0, attempts.setbacks++) };
+    const longestMs = isBusy ? PAUSE_MS.longest : PAUSE_MS.longestFault;
+    attempts.pause = { from: now, until: now + backOff(setback.pauseMs ?? 0, attempts.setbacks++, longestMs) };
     attempts.hedgeAt = Infinity;
   }
 

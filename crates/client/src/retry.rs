@@ -24,12 +24,15 @@ pub const PATIENCE: Duration = Duration::from_secs(1);
 /// The pause after a setback doubles from what the gateway asks for, within these bounds. A gateway may ask for more.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Probes are rare already at a gateway that has failed, so its return need not be noticed later than this.
+const LONGEST_FAULT_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_ASKED_PAUSE: Duration = Duration::from_secs(5);
 /// A send that has to wait for the budget looks again after a quarter of the time that it has waited, within these bounds.
 const LEAST_LOOK: Duration = Duration::from_millis(10);
 const LONGEST_LOOK: Duration = Duration::from_millis(400);
-/// What a retry earns if it saves a transaction that no gateway held. So retries speed up while they work, as in slow start.
-const REFUND: f64 = 1.5;
+/// What a retry earns if it saves a transaction that no gateway held. So retries speed up while they work, as in slow start,
+/// and settle where one in five is refused.
+const REFUND: f64 = 1.25;
 /// After this many silent gateways a send tries any other, since neighbours in a list often fail together.
 const SILENT_NEIGHBOURS: u32 = 3;
 
@@ -250,7 +253,7 @@ impl Retries {
 
     fn offer(&mut self, now: Duration, attempts: &Attempts, place: usize, earns_refund: bool) -> Offer {
         let gateway = &mut self.gateways[place];
-        let needs_new_connection = gateway.failed_at().is_some() && gateway.probe(now) && gateway.is_silent();
+        let needs_new_connection = gateway.probe(now) && gateway.is_silent();
         Offer { place, needs_new_connection, at: now, bytes: attempts.latest.bytes, earns_refund }
     }
 
@@ -281,10 +284,15 @@ impl Retries {
         }
         let is_pausing = attempts.pause.is_some_and(|(_, end)| now < end);
         let is_busy = matches!(attempts.dealing(attempts.latest.place)?.setback, Some(Setback::Busy(_)));
+        // One probe shows as much as many, and leaves the budget for the other gateways.
+        let is_doubted = |gateway: &Health| {
+            gateway.failed_at().is_some() || attempts.pause.is_none() && !gateway.has_passed_over(&attempts.latest)
+        };
         let may_have = |place: &usize| match attempts.dealing(*place).map(|dealing| dealing.setback) {
-            _ if self.gateways[*place].failed_at().is_some() && !self.gateways[*place].may_probe(now) => false,
+            _ if is_doubted(&self.gateways[*place]) && !self.gateways[*place].may_probe(now) => false,
             None => !(is_pausing && is_busy && attempts.setbacks > 1),
             Some(Some(Setback::Verdict | Setback::Fault(None))) => false,
+            Some(None) if attempts.gateways() < self.gateways.len() => false,
             Some(_) => !is_pausing,
         };
         let count = self.gateways.len();
@@ -332,7 +340,8 @@ impl Retries {
         }
         if offer == attempts.latest {
             let asked = setback.pause().unwrap_or_default().clamp(LEAST_PAUSE, LONGEST_ASKED_PAUSE);
-            let pause = (asked * (1 << attempts.setbacks.min(6))).min(LONGEST_PAUSE).max(asked);
+            let longest = if matches!(setback, Setback::Busy(_)) { LONGEST_PAUSE } else { LONGEST_FAULT_PAUSE };
+            let pause = (asked * (1 << attempts.setbacks.min(6))).min(longest).max(asked);
             (attempts.pause, attempts.hedge_at) = (Some((now, now + self.jittered(pause))), None);
             attempts.setbacks += 1;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Offer;
 use crate::rpc::upload_time;
 
-/// A gateway that has failed gets one second offer in this time, until it answers.
+/// A gateway that may be down gets one second offer in this time, until it answers.
 const PROBE_TIME: Duration = Duration::from_millis(500);
 /// Patience grows with the usual wait, to this many times its setting.
 const MOST_PATIENCE: u32 = 4;

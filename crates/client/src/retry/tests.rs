@@ -110,9 +110,9 @@ fn thousands_of_sends_leave_a_broken_connection_at_once() {
 fn a_send_gets_past_several_silent_gateways() {
     for count in [1, 2_000] {
         let played = play(8, true, at_once(count), |place, at| saves(at).filter(|_| place > 1));
-        // The last few probes of the second gateway wait their own turn.
-        let late = played.waits.values().filter(|wait| **wait > 2_500 * MS).count();
-        assert!(played.waits.len() == count && late <= count / 100 && played.longest_wait() < 3_100 * MS, "{late}");
+        // Only the send that probes the second gateway waits for that one too.
+        let late = played.waits.values().filter(|wait| **wait > 1_100 * MS).count();
+        assert!(played.waits.len() == count && late == 1 && played.longest_wait() < 2_100 * MS, "{late}");
     }
 }
 
@@ -195,4 +195,29 @@ fn a_gateway_that_alone_is_always_busy_is_left() {
     let played =
         play(4, true, evenly(1_000, 3), |place, at| if place == 0 { Some((at + MS, Some(BUSY))) } else { saves(at) });
     assert!(played.waits.len() == 3_000 && played.offers.len() < 3_200, "{}", played.offers.len());
+}
+
+#[test]
+fn a_send_soon_notices_that_its_gateways_are_back() {
+    for back_at in (3..9).map(|seconds| seconds * SECOND) {
+        let down = |at| Some((at + MS, Some(Setback::Unreached(true))));
+        let played = play(8, true, at_once(1), |_, at| if at < back_at { down(at) } else { saves(at) });
+        assert!(played.longest_wait() < back_at + 1_300 * MS, "{:?}", played.longest_wait());
+    }
+}
+
+#[test]
+fn few_retries_are_refused_by_a_gateway_that_takes_only_so_many() {
+    let (mut free_at, mut refused) = (Duration::ZERO, 0);
+    // It saves 500 a second, and refuses what would wait for over 100 ms.
+    let played = play(1, false, at_once(5_000), |_, at| {
+        if free_at > at + 100 * MS {
+            refused += 1;
+            return Some((at + 30 * MS, Some(BUSY)));
+        }
+        free_at = free_at.max(at) + 2 * MS;
+        saves(free_at)
+    });
+    assert!(played.waits.len() == 5_000 && refused < 5_000 + 1_750, "{refused}");
+    assert!(played.longest_wait() < 14 * SECOND, "{:?}", played.longest_wait());
 }
