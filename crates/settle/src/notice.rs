@@ -3,12 +3,12 @@
 //! So a notice needs only the board and the node's [`Holdings`]. It waits for no sync, peer, upload or turn of the protocol,
 //! and for no epoch but that of its own receipts.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_rules::{Board, Holdings, Post, Schedule, SecretKey};
-use tidewater_store::{Disk, Owner, Store};
+use tidewater_store::{Disk, FolderEnd, Owner, Store};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::cached_schedule;
@@ -39,7 +39,7 @@ pub async fn give_notice(
 }
 
 /// Speaks for a data folder whose node cannot do so yet. A start has to sync the journal, may have to cut it, and fails on a
-/// disk that takes no writes. This only reads.
+/// disk that takes no writes. This writes nothing.
 pub struct FolderNotices {
     client: Client,
     key: SecretKey,
@@ -47,7 +47,7 @@ pub struct FolderNotices {
     disk: Arc<dyn Disk>,
     board: Board,
     /// It is read only once operators have ordered something.
-    found: Option<(Schedule, Holdings)>,
+    found: Option<(Schedule, FolderEnd)>,
 }
 
 impl FolderNotices {
@@ -77,17 +77,26 @@ impl FolderNotices {
         if !self.board.has_orders() {
             return Ok(());
         }
-        if self.found.is_none() {
-            self.found = Some(self.read().await.map_err(|error| Error::Unavailable(error.to_string()))?);
+        let unreadable = |error: io::Error| Error::Unavailable(error.to_string());
+        let (schedule, mut end) = match self.found.take() {
+            Some(found) => found,
+            None => self.read().await.map_err(unreadable)?,
+        };
+        // What is sure goes first, since the sync may be slow, or never end.
+        give_notice(&self.client, &self.key, &schedule, &self.board, &end.holdings()).await?;
+        let settled = spawn_blocking(move || (end.settle_doubt(), end)).await;
+        let (has_more, end) = settled.map_err(|error| unreadable(error.into()))?;
+        let (schedule, end) = self.found.insert((schedule, end));
+        if has_more.map_err(unreadable)? {
+            give_notice(&self.client, &self.key, schedule, &self.board, &end.holdings()).await?;
         }
-        let Some((schedule, holdings)) = &self.found else { return Ok(()) };
-        give_notice(&self.client, &self.key, schedule, &self.board, holdings).await.map(drop)
+        Ok(())
     }
 
-    async fn read(&self) -> std::io::Result<(Schedule, Holdings)> {
+    async fn read(&self) -> io::Result<(Schedule, FolderEnd)> {
         let (genesis, dir, disk) = (self.client.genesis().clone(), self.dir.clone(), self.disk.clone());
         let owner = Owner { chain: genesis.chain(), key: self.key.public() };
-        let read = move || Ok((cached_schedule(&genesis, &*disk, &dir), Store::holdings(&dir, &owner, disk)?));
+        let read = move || Ok((cached_schedule(&genesis, &*disk, &dir), Store::read_end(&dir, &owner, disk)?));
         spawn_blocking(read).await?
     }
 }

@@ -50,6 +50,7 @@ pub use crate::{
     folder::checksum,
     frame::MAX_COPIED_BYTES,
     health::WritePause,
+    holdings::FolderEnd,
     inspect::Contents,
     log::{Log, Share},
     moving::TenureFile,

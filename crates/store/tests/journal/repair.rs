@@ -142,7 +142,7 @@ fn a_receipt_behind_the_damage_is_salvaged_also_from_an_earlier_run() {
 fn holdings(dir: &TempDir, owner: &tidewater_store::Owner) -> (Vec<FragmentId>, Vec<FragmentId>) {
     let disk = tidewater_faultdisk::FaultDisk::new();
     disk.set_failing_syncs(true);
-    let found = Store::holdings(dir.path(), owner, disk).unwrap();
+    let found = Store::read_end(dir.path(), owner, disk).unwrap().holdings();
     (found.certificates.iter().map(|certificate| certificate.header.id()).collect(), found.receipts)
 }
 
@@ -168,19 +168,44 @@ fn a_folder_shows_its_end_without_a_start_however_often_it_was_restarted_or_cut(
     assert_eq!(holdings(&dir, &stranger), (Vec::new(), Vec::new()));
 }
 
-/// A power cut could take it back, and the gateway's seal would then deny it.
+/// No later frame shows that its sync has ended.
 #[test]
-fn a_folder_shows_no_receipt_that_is_written_and_not_synced() {
+fn a_folder_shows_the_receipt_of_the_last_sync_before_a_kill() {
     let (dir, rig, mut model) = unsettled();
     let tail = witness_one_more(&rig, &mut model);
+    assert!(rig.sync(&model));
+    rig.disk.cut_power_after(0);
     drop(rig);
     assert_eq!(holdings(&dir, &owner()).1, [tail.id()]);
-    // As a kill leaves it between the write and the sync.
-    let record = encode(&Record::Witnessed(tail.id()));
-    let path = files(&dir, "log").into_iter().max().unwrap();
-    let at = fs::read(&path).unwrap().windows(record.len()).position(|bytes| bytes == record).unwrap();
-    fs::OpenOptions::new().write(true).open(path).unwrap().set_len((at + record.len()) as u64).unwrap();
-    assert_eq!(holdings(&dir, &owner()).1, []);
+}
+
+/// A power cut could take it back, and the gateway's seal would then deny it. So it would if a torn frame lies before it.
+#[test]
+fn a_folder_shows_a_receipt_that_may_be_unsynced_only_after_a_sync_and_if_a_start_would_take_it() {
+    for is_torn in [false, true] {
+        let (dir, rig, mut model) = unsettled();
+        assert!(rig.sync(&model));
+        let mark = fs::read(dir.path().join("synced")).unwrap();
+        let pause = rig.log.pause_writes();
+        let tail = witness_one_more(&rig, &mut model);
+        drop(pause);
+        drop(rig);
+        // As a kill leaves it between the write and the sync, and a power cut after the sync.
+        let (record, path) = (encode(&Record::Witnessed(tail.id())), files(&dir, "log").into_iter().max().unwrap());
+        let at = fs::read(&path).unwrap().windows(record.len()).position(|bytes| bytes == record).unwrap();
+        fs::OpenOptions::new().write(true).open(path).unwrap().set_len((at + record.len()) as u64).unwrap();
+        fs::write(dir.path().join("synced"), mark).unwrap();
+        if is_torn {
+            harm(&dir, &tail, 100);
+        }
+        let disk = tidewater_faultdisk::FaultDisk::new();
+        let mut end = Store::read_end(dir.path(), &owner(), disk.clone()).unwrap();
+        for fails in [true, false] {
+            disk.set_failing_syncs(fails);
+            _ = end.settle_doubt();
+            assert_eq!(end.holdings().receipts, Vec::from_iter((!fails && !is_torn).then(|| tail.id())));
+        }
+    }
 }
 
 #[test]
