@@ -18,7 +18,7 @@ use crate::{
     frame::Address,
     journal::{Journal, Recent, State, WRITE_OUT_BYTES},
     mark::{Mark, MarkFile},
-    runs::{self, Note},
+    runs::{self, Note, Progress},
     tail::Tail,
 };
 
@@ -45,6 +45,8 @@ pub struct Flusher {
     last_sync: Instant,
     renew_at: Instant,
     noted: Option<Slot>,
+    /// Open once the run is noted.
+    progress: Option<Progress>,
     /// When the note last could not be written, and how long after that it is tried again.
     note_failed: Option<(Instant, Duration)>,
 }
@@ -61,6 +63,7 @@ impl Flusher {
             last_sync: Instant::now(),
             renew_at: Instant::now(),
             noted: None,
+            progress: None,
             note_failed: None,
         }
     }
@@ -120,6 +123,9 @@ impl Flusher {
             if let Some(took_part) = unnoted.filter(|_| sync && failure.is_none()) {
                 self.note_run(took_part, closing);
             }
+            if sync && failure.is_none() {
+                self.note_progress();
+            }
             stalled = failure.is_some();
             journal.flushed(failure.map(|error| error.to_string()));
             if stalled {
@@ -145,13 +151,25 @@ impl Flusher {
         let Some(path) = journal.options.runs_note.as_ref().filter(|_| is_due) else { return };
         let owner = journal.state.lock().view.owner;
         journal.busy_with(path.as_path().into());
-        match ((Note { disk: &*journal.folder.disk, path, owner }).write(took_part), self.note_failed) {
-            (Ok(()), _) => (self.noted, self.note_failed) = (Some(took_part), None),
+        let note = Note { disk: &*journal.folder.disk, path, owner };
+        match (note.write(took_part).and_then(|()| note.open_progress()), self.note_failed) {
+            (Ok(progress), _) => {
+                (self.noted, self.progress, self.note_failed) = (Some(took_part), Some(progress), None)
+            }
             (Err(error), None) => {
                 runs::warn(&error);
                 self.note_failed = Some((Instant::now(), RETRY_INTERVAL));
             }
             (Err(_), Some((_, pause))) => self.note_failed = Some((Instant::now(), MAX_NOTE_PAUSE.min(2 * pause))),
+        }
+    }
+
+    /// It comes before the sync is reported, so a backup that lacks any vote that has left falls short of it.
+    fn note_progress(&mut self) {
+        let (Some(progress), Some(file), Some(mark)) = (&self.progress, &self.mark, self.marked) else { return };
+        if let Err(error) = progress.write(file.identity, mark.synced) {
+            runs::warn(&error);
+            (self.noted, self.progress, self.note_failed) = (None, None, Some((Instant::now(), MAX_NOTE_PAUSE)));
         }
     }
 

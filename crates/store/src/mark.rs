@@ -1,7 +1,7 @@
 //! The file `synced`: how far the journal is on disk, and whether the folder is the one that the node last ran on.
 //!
 //! Every sync changes this file, so any backup that is put back has to replace or overwrite it. The file names its own
-//! [`Identity`], which neither leaves as it was.
+//! [`Identity`], which a new or truncated file does not keep. [The note of runs](crate::runs) exposes the rest.
 
 use std::{io, sync::Arc};
 
@@ -45,7 +45,7 @@ pub fn if_whole<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
 
 pub struct MarkFile {
     file: Arc<dyn DiskFile>,
-    identity: Identity,
+    pub identity: Identity,
 }
 
 impl MarkFile {
@@ -90,9 +90,13 @@ impl Folder {
             (None, Some((_stopped, copied, written))) => (None, !copied, written),
             (None, None) => return Ok(None),
         };
-        let is_original = is_own && written.survives_in(&self.disk.open(&self.mark(), Mode::Read)?.identity()?);
+        let is_original = is_own && written.survives_in(&self.mark_identity()?);
         let mark = Mark { synced, ticket };
         Ok(Some(if is_original { Found::Original(mark) } else { Found::Copy(mark) }))
+    }
+
+    pub fn mark_identity(&self) -> io::Result<Identity> {
+        self.disk.open(&self.mark(), Mode::Read)?.identity()
     }
 
     /// Whether a release up to 0.2.0 has written the file.

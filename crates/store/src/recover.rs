@@ -110,7 +110,7 @@ impl Recovery<'_> {
             let (view, end) = self.replay(&segments)?;
             if synced > end {
                 return Err(Setback::Lost(end));
-            } else if self.is_out_of_date(&view) {
+            } else if self.is_out_of_date(&view, end) {
                 return Ok(Some(Contents::OutOfDate));
             }
             self.read_back(view, segments.clone(), end).map(|_| None)
@@ -127,10 +127,11 @@ impl Recovery<'_> {
         }
     }
 
-    /// Whether the gateway has voted on another folder since.
-    fn is_out_of_date(&self, view: &View) -> bool {
-        let later_run = || self.note()?.beyond(view);
-        view.votes.as_ref().is_some_and(|votes| later_run() >= Some(votes.covers_from))
+    /// Whether the gateway has since voted on another folder, or on this one beyond its `end`.
+    fn is_out_of_date(&self, view: &View, end: Address) -> bool {
+        let Some((votes, note)) = view.votes.as_ref().zip(self.note()) else { return false };
+        note.beyond(view) >= Some(votes.covers_from)
+            || self.folder.mark_identity().is_ok_and(|mark| note.was_synced_beyond(&mark, end))
     }
 
     fn note(&self) -> Option<Note<'_>> {
@@ -250,7 +251,7 @@ impl Recovery<'_> {
         match found {
             Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced == Address::MAX => {}
             Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced > end => return Err(Setback::Lost(end)),
-            Some(_) if self.is_out_of_date(view) => {
+            Some(_) if self.is_out_of_date(view, end) => {
                 tracing::warn!(
                     dir = %folder.dir.display(),
                     "the folder is out of date: the gateway has since voted on another, which it should be given if that is left"

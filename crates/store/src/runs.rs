@@ -3,17 +3,22 @@
 //! Nothing on an old snapshot of a volume can show that the gateway has run since. The note does, if it was not
 //! put back too: a run takes part only in later slots than any before it. It never speaks for a folder, since the key may have
 //! run on another machine.
+//!
+//! A second file beside it says how far that run's folder was synced. A backup from the same run that is written into the existing
+//! files changes nothing else that a start could see.
 
 use std::{
     io,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use tidewater_rules::{Hash, Record, Slot};
 
 use crate::{
-    Disk, Owner,
+    Disk, DiskFile, Identity, Mode, Owner,
     folder::optional,
+    frame::Address,
     mark::{checked, if_whole},
     view::View,
 };
@@ -79,6 +84,33 @@ impl Note<'_> {
     pub fn write(&self, took_part: Slot) -> io::Result<()> {
         let path = self.read().map_or_else(|_| self.path.into(), |(path, _)| path);
         self.disk.replace(&path, &checked(&(self.owner, took_part)))
+    }
+
+    fn progress_path(&self) -> io::Result<PathBuf> {
+        Ok(self.read()?.0.with_added_extension("synced"))
+    }
+
+    pub fn open_progress(&self) -> io::Result<Progress> {
+        Ok(Progress { file: self.disk.open(&self.progress_path()?, Mode::Write)?, owner: self.owner })
+    }
+
+    /// Whether the folder whose file `synced` is `mark` was once synced beyond `end`. The note says nothing of another folder.
+    pub fn was_synced_beyond(&self, mark: &Identity, end: Address) -> bool {
+        let bytes = self.progress_path().and_then(|path| optional(self.disk.read(&path))).inspect_err(warn);
+        let noted = bytes.ok().flatten().and_then(|bytes| if_whole::<(Hash, Identity, Address)>(&bytes));
+        noted.is_some_and(|(owner, noted, synced)| owner == self.owner && noted.survives_in(mark) && synced > end)
+    }
+}
+
+/// The second file. It is only a lower bound, so it is written in place and left to the page cache.
+pub struct Progress {
+    file: Arc<dyn DiskFile>,
+    owner: Hash,
+}
+
+impl Progress {
+    pub fn write(&self, mark: Identity, synced: Address) -> io::Result<()> {
+        self.file.write_at(0, &checked(&(self.owner, mark, synced)))
     }
 }
 

@@ -122,6 +122,26 @@ fn a_backup_of_a_running_node_gives_no_votes_however_it_is_put_back() {
     }
 }
 
+/// As `restic restore` does by default, and as `cp` seems to on a file system that reserves no space.
+#[test]
+fn a_backup_that_is_written_into_the_existing_files_gives_no_votes_unless_it_has_them_all() {
+    const IN_PLACE: &str = "cd copy && for file in *; do dd if=$file of=../data/$file conv=notrunc status=none; done \
+        && for file in *.log; do truncate -r $file ../data/$file; done";
+    for has_voted_since in [false, true] {
+        let site = Site::with_a_note();
+        let rig = site.witness(1);
+        site.sh(BACK_UP);
+        if has_voted_since {
+            wish(&rig, 2);
+        }
+        kill(rig);
+        site.sh(IN_PLACE);
+        let contents = Store::inspect(&site.data, &owner(), &site.options, Arc::new(OsDisk)).unwrap();
+        assert_eq!(contents, if has_voted_since { Contents::OutOfDate } else { Contents::Own });
+        assert_eq!([site.found(), site.found()], [((!has_voted_since).then_some(1), false); 2]);
+    }
+}
+
 #[test]
 fn a_copy_of_a_stopped_node_gives_no_votes_and_cannot_be_marked() {
     for way in WAYS_BACK {
