@@ -138,6 +138,26 @@ fn the_chain_goes_on_without_all_that_it_can_spare_whether_or_not_the_ledger_is_
     }
 }
 
+/// The next leaders are paused for a moment, so a later one starts early.
+#[test]
+fn a_leader_that_stops_hands_a_long_turn_over_at_once() {
+    let hand_over = |seed| {
+        let plan = Plan { heal_ms: 30_000, ..Plan::calm(seed, 24) }.with(2_500, Successors(6), Pause, Some(2_000));
+        let mut world = world_at(&plan, 6_000);
+        let slot = world.oracle.highest_saved.slot;
+        let leader = world.host_of(world.ledger.schedule.duty(slot).unwrap().leader);
+        let takeovers = world.oracle.outcome.counts.get("takeover").copied();
+        (slot >= Slot(8)).then(|| {
+            let now = world.hosts[leader].now(world.time);
+            world.hosts[leader].process.as_mut().unwrap().machine.handle(now, Input::Drain);
+            let is_done = world.run_for(2_000, |world| world.status_of(leader).safe_to_stop);
+            is_done && world.oracle.outcome.counts.get("takeover").copied() == takeovers
+        })
+    };
+    let outcomes: Vec<bool> = (0..8).into_par_iter().filter_map(hand_over).collect();
+    assert!(outcomes.len() >= 3 && outcomes.iter().all(|is_clean| *is_clean), "{outcomes:?}");
+}
+
 #[test]
 fn a_gateway_calls_no_other_silent_before_or_as_it_enters_the_set() {
     let plan = Plan { spares: 1, epoch_slots: 2, lookahead_slots: 4, heal_ms: 40_000, ..Plan::calm(0, 8) };

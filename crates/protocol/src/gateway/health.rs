@@ -1,6 +1,6 @@
 //! Whether a gateway can take a duty, and whether users should come to it.
 
-use tidewater_rules::{MAX_LIARS, Refusal, Slot, VALIDITY_SLOTS};
+use tidewater_rules::{MAX_LIARS, Refusal, SLOT_MS, Slot, VALIDITY_SLOTS};
 
 use super::Gateway;
 use crate::{UnreadyReason, context::Context, node::Base};
@@ -37,6 +37,13 @@ impl Gateway {
         } else {
             self.peers.is_past_schedule(ctx, chain.running()).then_some(UnreadyReason::PastSchedule)
         }
+    }
+
+    /// Why it would rather not lead. A stop waits for the end of a usual turn, but not of one that has begun early.
+    pub(super) fn why_it_declines(&self, Base { ctx, .. }: &Base) -> Option<&'static str> {
+        let has_long_turn = || self.saving.leading().is_some_and(|slot| self.peers.left_ms(ctx, slot) > 2 * SLOT_MS);
+        let is_leaving = self.draining_since.is_some() && has_long_turn();
+        self.self_check.reason().or(is_leaving.then(|| UnreadyReason::Stopping.words()))
     }
 
     /// Why no new transaction is taken now.

@@ -212,7 +212,10 @@ impl Gateway {
             (Input::Sponsored(bytes_per_s), _) => base.ctx.saving.budget.sponsored_bytes_per_s = bytes_per_s,
             (Input::Backlog(bytes), _) => self.saving.backlog_bytes = bytes,
             (Input::Net(net), _) => base.ctx.saving.follow_network(net, self.peers.audience.len()),
-            (Input::RoundTrips(trips), _) => base.ctx.saving.follow_round_trips(trips),
+            (Input::RoundTrips(trips), _) => {
+                self.pacemaker.isolation.round_trips = trips.iter().copied().collect();
+                base.ctx.saving.follow_round_trips(trips);
+            }
             // A leader's loop also waits for a core behind its users' work, which says nothing about its machine.
             (Input::Stalled(_), _) if self.saving.leading().is_some() => {}
             (Input::Stalled(stalled), _) => self.self_check.woken(base.ctx.now, stalled),
@@ -242,7 +245,7 @@ impl Gateway {
             is_serving: self.voter().is_some() && self.draining_since.is_none() && !is_retired,
             is_current: is_in_step && base.repair.lag(&base.ctx) < BEHIND,
             may_lack_own_answers: self.may_lack_own_answers(base),
-            declines: self.self_check.reason().is_some(),
+            declines: self.why_it_declines(base).is_some(),
         }
     }
 
@@ -346,7 +349,7 @@ impl Gateway {
             starved_for: progress.neglected_for,
             passed_over: self.passed_over,
             unfit: self.why_unfit(base),
-            declines: self.self_check.reason(),
+            declines: self.why_it_declines(base),
             lateness: self.self_check.lateness(),
             forwarded_bytes_per_s: progress.forwarded_bytes_per_s,
             line_bytes_per_s: base.ctx.saving.uplink.bytes_per_s,

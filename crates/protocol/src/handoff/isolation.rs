@@ -5,18 +5,22 @@
 //!
 //! One that cannot send sees the log grow without it, and its links get no acknowledgements.
 
-use tidewater_rules::Epoch;
+use std::collections::BTreeMap;
+
+use tidewater_rules::{Epoch, GatewayId};
 
 use super::{
     detector::Detector,
     peers::{ALIVE_FOR, PeerTable},
 };
-use crate::{Event, Moment, node::Base};
+use crate::{Event, Moment, Span, node::Base};
 
 #[derive(Default)]
 pub(crate) struct Isolation {
     stall: Option<Stall>,
     pub is_cut_off: bool,
+    /// As the links have measured them.
+    pub round_trips: BTreeMap<GatewayId, Span>,
 }
 
 struct Stall {
@@ -26,6 +30,16 @@ struct Stall {
 }
 
 impl Isolation {
+    /// How much later than a dead leader's neighbour a quorum may miss it, and its word arrive. The peers' clocks do not show that
+    /// to a far minority, which keeps time by what it hears.
+    fn distance(&self, peers: &PeerTable, set: &Epoch) -> Span {
+        let trip = |id| self.round_trips.get(&id).copied().unwrap_or(Span::ZERO);
+        let mut trips = Vec::from_iter(set.members.iter().map(|member| trip(member.id)));
+        // One more than a quorum, since the leader may be among the nearest.
+        let needed = set.quorum().min(trips.len() - 1);
+        peers.lag_of_quorum(set).max(*trips.select_nth_unstable(needed).1)
+    }
+
     /// It `is_dead` if the running slot seems to save nothing more.
     pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, peers: &PeerTable, detector: &Detector, is_dead: bool) {
         if is_dead {
@@ -37,7 +51,7 @@ impl Isolation {
         let misses_quorum = |stall: &Stall, set: &Epoch| {
             let since = stall.began_at.max(ctx.now.saturating_sub(ALIVE_FOR));
             let heard = peers.heard_since(since).filter(|(id, _)| set.member(*id).is_some());
-            let has_waited = || ctx.since(stall.noticed_at) > detector.answer_time() + peers.lag_of_quorum(set);
+            let has_waited = || ctx.since(stall.noticed_at) > detector.answer_time() + self.distance(peers, set);
             heard.count() < set.quorum() && has_waited()
         };
         let stall = self.stall.as_ref().filter(|_| is_dead).zip(ctx.schedule.epoch(chain.running()).ok());

@@ -82,7 +82,7 @@ impl Succession<'_> {
         let attempted = self.attempted.filter(|slot| (first..due).contains(slot) && can_follow(slot));
         let willing = || self.willing(slots.clone(), committed).find(can_follow);
         // A leader that declines is better than none, but not better than a running one that declines too.
-        let any = || slots.clone().filter(|_| is_over).find(can_follow);
+        let any = || slots.clone().filter(|_| is_over || self.is_leaving()).find(can_follow);
         if let Some(wish) = attempted.or_else(willing).or_else(any) {
             return Some(Wishes { wish, give_up: if failed { wish } else { content.give_up } });
         }
@@ -93,6 +93,14 @@ impl Succession<'_> {
         let is_in_time = next <= committed.max(given_up).max(due + self.head_start_slots + MAX_EARLY_SLOTS);
         let seals = (self.is_dead || is_blocked) && is_in_time && next < peers.end_slot(ctx);
         Some(if seals { Wishes { wish: next, give_up: next } } else { content })
+    }
+
+    /// Whether the running slot's leader has asked to be relieved and is unfit, as when it is stopping. A takeover would soon
+    /// follow, so any slot that could follow that will do.
+    fn is_leaving(&self) -> bool {
+        let Base { ctx, chain, .. } = self.base;
+        let said = ctx.leader(chain.running()).and_then(|leader| self.peers.last_heard(leader));
+        self.is_declined && said.is_some_and(|(_, said)| said.fit_from == Slot::MAX)
     }
 
     /// The near slots whose leaders have not declined. It is too late for that once votes are `committed` to a slot.
@@ -109,7 +117,7 @@ impl Succession<'_> {
         }
         // A slot that falls further behind the clock could soon order nothing that is signed by the clock.
         let is_overdue = self.due > running + CLEAN_EARLY_SLOTS + 1;
-        let early = match (self.is_starting, self.failed || is_overdue) {
+        let early = match (self.is_starting, self.failed || is_overdue || self.is_leaving()) {
             (true, _) => (self.slots_sat_out() + STARTING_EARLY_SLOTS).min(MAX_EARLY_SLOTS),
             (false, true) => MAX_EARLY_SLOTS,
             (false, false) => CLEAN_EARLY_SLOTS,

@@ -52,3 +52,13 @@ fn a_takeover_on_slow_disks_has_no_gateway_take_itself_for_cut_off() {
     });
     assert_eq!((count(&outcomes, "cut off"), count(&outcomes, "takeover") >= 6), (0, true));
 }
+
+/// Two zones are a round trip of 280 ms apart, and neither is a quorum. The dead leader's neighbours miss it first.
+#[test]
+fn a_takeover_between_far_zones_has_no_gateway_take_itself_for_cut_off() {
+    let outcomes = each_seed(8, |seed| {
+        let plan = Plan { zones: 2, delay_us: 140_000, bursts_per_s: 1, ..short(seed, 13) };
+        plan.with(6_900, Leader, PowerLoss, Some(2_000))
+    });
+    assert_eq!((count(&outcomes, "cut off"), count(&outcomes, "takeover") >= 8), (0, true));
+}
