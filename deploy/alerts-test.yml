@@ -15,7 +15,7 @@ tests:
         alertname: TidewaterNotReady
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: a is behind or cut off. }
+            exp_annotations: { summary: a is not ready; its doctor says why. }
       - eval_time: 120s
         alertname: TidewaterChainStalled
         exp_alerts:
@@ -201,7 +201,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations:
-              summary: "a is about to get an owner. If it is not yours, run `tidewater gateway name-owner` now."
+              summary: "a is about to get an owner. If it is not yours, run `tidewater gateway name-owner --config FILE --owner OWNER` now."
       - { eval_time: 25s, alertname: TidewaterOwnerNamed, exp_alerts: [] }
       - { eval_time: 25s, alertname: TidewaterOrderGiven, exp_alerts: [] }
       - eval_time: 60s

@@ -12,7 +12,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} is behind or cut off."
+          summary: "{{ $labels.instance }} is not ready; its doctor says why."
       - alert: TidewaterAdmissionFails
         expr: max_over_time(tidewater_api_admission_fails[30s]) == 1
         for: 1m
@@ -94,7 +94,7 @@ groups:
         expr: tidewater_owner_named == 1
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} is about to get an owner. If it is not yours, run `tidewater gateway name-owner` now."
+          summary: "{{ $labels.instance }} is about to get an owner. If it is not yours, run `tidewater gateway name-owner --config FILE --owner OWNER` now."
       - alert: TidewaterLacksRules
         expr: tidewater_lacks_rules == 1
         labels: { severity: critical }

@@ -1,5 +1,7 @@
 # A Prometheus configuration for one node on this machine. Add a target for each further node's api.listen.
-# Each node must list Prometheus's address, as in: api.limits.monitors = ["127.0.0.1"]
+# Each node must list Prometheus's address in the table [api.limits] of its config.toml. If that has no such table, end it with:
+#   [api.limits]
+#   monitors = ["127.0.0.1"]
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

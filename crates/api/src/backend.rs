@@ -84,6 +84,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// See [`tidewater_client::wire::Status::settings_hash`].
+    fn settings_hash(&self) -> Option<tidewater_rules::Hash> {
+        None
+    }
+
     /// How the node's wall clock differs from the others', if it does.
     fn clock_warning(&self) -> Option<String> {
         None

@@ -61,6 +61,7 @@ impl Server {
             key: self.identity.key,
             version: env!("CARGO_PKG_VERSION").into(),
             chain: self.chain.hash,
+            settings_hash: self.backend.settings_hash(),
             ready: node.ready && self.admission_trouble().is_none(),
             slot: node.slot,
             leader,

@@ -108,6 +108,7 @@ pub enum OrderKind {
     ReplaceKey,
     NameOwner,
     HandOver,
+    NameProvider,
 }
 
 impl OrderKind {
@@ -122,6 +123,7 @@ impl OrderKind {
             OrderKind::ReplaceKey => "replace_key",
             OrderKind::NameOwner => "name_owner",
             OrderKind::HandOver => "hand_over",
+            OrderKind::NameProvider => "name_provider",
         }
     }
 }

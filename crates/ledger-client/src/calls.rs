@@ -17,10 +17,11 @@ use crate::{
 };
 
 impl Client {
-    /// What the replica at this place in the genesis file says of itself. There is no retry.
+    /// What the replica at this place in the genesis file says of itself. There is no retry. Its refusal is an inner [`Error`].
     pub async fn status(&self, replica: usize) -> io::Result<Status> {
         match self.ask_once(replica, self.link(replica).await?, &Request::Status).await?.0 {
             Response::Status(status) => Ok(status),
+            Response::Unavailable { why, .. } => Err(io::Error::other(Error::Unavailable(why))),
             _ => Err(unexpected()),
         }
     }

@@ -26,6 +26,7 @@ pub struct NodeBackend {
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::PageCache,
     pub registration: OwnRegistration,
+    pub settings_hash: tidewater_rules::Hash,
     /// What the ledger's leader first answered.
     pub posted: OnceLock<LedgerWord>,
     /// See [`LedgerWord::is_superseded`].
@@ -165,6 +166,10 @@ impl Backend for NodeBackend {
 
     fn registration(&self) -> Option<Registration> {
         self.registration.get()
+    }
+
+    fn settings_hash(&self) -> Option<tidewater_rules::Hash> {
+        Some(self.settings_hash)
     }
 
     fn network_warning(&self) -> Option<String> {

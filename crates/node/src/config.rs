@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::PublicKey;
+use tidewater_rules::{Hash, PublicKey, SecretKey};
 
 use crate::read_toml;
 
@@ -219,6 +219,14 @@ impl Config {
             .chain(self.notes_dir.iter_mut().map(|path| ("notes_dir", path)))
             .chain(self.log.marks_file.iter_mut().map(|path| ("log.marks_file", path)))
             .chain(archives.map(|path| ("ledger.archives", path)))
+    }
+
+    /// Tells whether a node runs with these settings. Paths are left out, since one place has many spellings. The key keeps
+    /// strangers from testing guesses, such as at a password in a URL.
+    pub fn settings_hash(&self, key: &SecretKey) -> Result<Hash> {
+        let mut settings = self.clone();
+        settings.paths().for_each(|(_, path)| *path = PathBuf::new());
+        Ok(Hash::of(&[key.to_pkcs8(), settings.to_toml()?.into_bytes()].concat()))
     }
 
     /// The file for one `kind` of note about the key's past, which must outlive the data folder.

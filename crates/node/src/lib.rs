@@ -60,4 +60,5 @@ pub use marks::{Mark, Moment, marking};
 pub use outlets::{Audience, Journal, StoredLog};
 pub use process::run;
 pub use replay::replay;
+pub use tidewater_protocol::UnreadyReason;
 pub use wiring::{Core, DecodeBundle, Parts, Unconnected};

@@ -44,7 +44,9 @@ impl OwnRegistration {
                 // A key that has left may register again, under a later id.
                 let own = page.gateways.iter().rfind(|gateway| gateway.member.key == core.shared.me);
                 let now = match own {
-                    Some(own) => registration(&ledger, own, &page.gateways, read_at_height).await.or(self.get()),
+                    Some(own) => {
+                        registration(&ledger, own, &page.gateways, read_at_height, self.get()).await.or(self.get())
+                    }
                     None => {
                         consent(&ledger, &page.gateways, read_at_height, &name, &key).await;
                         None
@@ -76,11 +78,19 @@ async fn consent(ledger: &Client, registry: &[Gateway], height: u64, name: &str,
 }
 
 /// A key that has been replaced shows the stake that answers for it. `None` until the ledger says, and a block has, where that is.
-async fn registration(ledger: &Client, own: &Gateway, registry: &[Gateway], height: u64) -> Option<Registration> {
+async fn registration(
+    ledger: &Client,
+    own: &Gateway,
+    registry: &[Gateway],
+    height: u64,
+    before: Option<Registration>,
+) -> Option<Registration> {
     let (id, Gateway { standing, unlock_height, .. }) = (own.member.id, own.clone());
     let (staker, Ownership { owner, next_owner, last_order, .. }) = ledger.ownership(id).await.ok()?;
     let stake = registry.iter().find(|gateway| gateway.member.id == staker)?.stake;
-    Some(Registration { id, stake, standing, unlock_height, height, owner, next_owner, last_order })
+    let stake_fell_height =
+        before.and_then(|before| (stake < before.stake).then_some(height).or(before.stake_fell_height));
+    Some(Registration { id, stake, standing, unlock_height, height, owner, next_owner, last_order, stake_fell_height })
 }
 
 fn log_change(before: Option<Registration>, now: Option<Registration>) {

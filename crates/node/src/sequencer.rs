@@ -98,6 +98,7 @@ async fn start(
 ) -> Result<(Core, Arc<AnswerQueue>)> {
     let Environment { socket, network: on_network, disk, clock, ledger_gate, machine, relayed } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
+    let settings_hash = config.settings_hash(&key)?;
     let address_book = AddressBook::open(disk.clone(), &dir);
     let names = address_book.names.clone();
     let connect = || {
@@ -203,6 +204,7 @@ async fn start(
             CLIENT_LEDGER_PAGES,
         ),
         registration,
+        settings_hash,
         posted: Default::default(),
         is_superseded: Default::default(),
         status: Default::default(),

@@ -81,6 +81,8 @@ pub struct Registration {
     pub owner: Option<PublicKey>,
     pub next_owner: Option<NextOwner>,
     pub last_order: Option<LastOrder>,
+    /// The last block in which this process has seen the stake fall.
+    pub stake_fell_height: Option<u64>,
 }
 
 /// A turn that the gateway did not lead to its end.

@@ -14,6 +14,8 @@ pub struct Status {
     pub key: PublicKey,
     pub version: String,
     pub chain: Hash,
+    /// Of the settings that the node runs with. Only a holder of its key can compare it. Releases up to 0.6.0 do not say.
+    pub settings_hash: Option<Hash>,
     /// Caught up and, if a gateway, taking transactions.
     pub ready: bool,
     /// The slot now extending the log, with the names of its leader and witnesses.

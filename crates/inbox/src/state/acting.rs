@@ -9,6 +9,9 @@ use crate::{
     rejection::{ensure, valid},
 };
 
+/// From this version on, a change of provider counts as an order. Earlier programs cannot read that kind.
+const NOTED_PROVIDER_RULES: u32 = 8;
+
 impl State {
     /// The least balance above zero that a payment may leave, which is also a message's fee.
     pub(super) fn least_balance(&self) -> u64 {
@@ -84,11 +87,7 @@ impl State {
                 let member = &mut self.registry.operated_by(&key)?.member;
                 (member.address, member.api) = (address, api);
                 let id = member.id;
-                // The thief of a replaced key must not hide what has been ordered about the stake. Release 0.4.0 noted that
-                // order too, but no block and no verdict depends on the note.
-                if self.registry.staker(id) == id {
-                    self.registry.owners.note(id, OrderKind::ChangeAddress, height);
-                }
+                self.note_nodes_order(id, OrderKind::ChangeAddress);
             }
             Action::NameProvider(provider) => {
                 // Two spellings of one provider would each get a provider's seats.
@@ -96,6 +95,10 @@ impl State {
                 let provider = provider.as_deref().map(|typed| spelt_among(known, typed).to_owned());
                 let member = &mut self.registry.operated_by(&key)?.member;
                 *member = member.with_provider(provider.as_deref());
+                let id = member.id;
+                if self.schedule.newest_terms().rules >= NOTED_PROVIDER_RULES {
+                    self.note_nodes_order(id, OrderKind::NameProvider);
+                }
             }
             Action::Rejoin => match self.registry.operated_by(&key)? {
                 // A node does this by itself, and it undoes nobody's order.
@@ -119,6 +122,16 @@ impl State {
             Action::Transfer { to, amount } => self.accounts.transfer(key, to, amount, dust)?,
         }
         Ok(())
+    }
+
+    /// Notes an order that a node's key can give alone.
+    fn note_nodes_order(&mut self, id: GatewayId, kind: OrderKind) {
+        // The thief of a replaced key must not hide what has been ordered about the stake. Release 0.4.0 noted that
+        // order too, but no block and no verdict depends on the note.
+        if self.registry.staker(id) == id {
+            let height = self.height() + 1;
+            self.registry.owners.note(id, kind, height);
+        }
     }
 
     /// The gateway of a node's key, if that key stands in for an owner.

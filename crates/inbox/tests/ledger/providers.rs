@@ -1,6 +1,6 @@
 //! Gateways that name their providers on a running chain.
 
-use tidewater_inbox::{Action, Rejection};
+use tidewater_inbox::{Action, OrderKind, Rejection};
 use tidewater_rules::{GatewayId, PROVIDER_RULES, Terms};
 
 use crate::{
@@ -22,6 +22,15 @@ fn register_in(world: &mut World, n: u32, zone: &str) -> Result<(), Rejection> {
     let Action::Register { stake, name, address, api, .. } = registration(n) else { unreachable!() };
     world.order(TREASURY, Action::Transfer { to: public(n), amount: STAKE }).unwrap();
     world.order(n, Action::Register { stake, name, zone: zone.into(), address, api }).map(drop)
+}
+
+#[test]
+fn a_change_of_provider_is_an_order_from_version_8_on() {
+    for (version, noted) in [(7, None), (8, Some(OrderKind::NameProvider))] {
+        let mut world = World::of_version(version, 12);
+        name(&mut world, 1, Some("a")).unwrap();
+        assert_eq!(world.state.ownership(1).1.last_order.map(|last| last.kind), noted);
+    }
 }
 
 #[test]

@@ -47,5 +47,8 @@ pub async fn run(Args { genesis, key, amount, json, retry, payload }: Args) -> R
     } else {
         say!("Queued as message {number}. The next block commits to it.");
     }
+    if amount > 0 && ledger.adoption().await.is_ok_and(|status| status.terms.attesters().is_none()) {
+        remark!("warning: {}", super::withdraw::NO_ATTESTERS);
+    }
     Ok(())
 }

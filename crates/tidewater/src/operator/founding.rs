@@ -159,5 +159,8 @@ pub fn genesis(args: GenesisArgs) -> Result<()> {
     check().context("these nodes do not make a valid genesis")?;
     write_json(&args.out, &genesis)?;
     say!("Wrote {} for the chain {}, with time_ms {}.", args.out.display(), genesis.chain().hash, genesis.time_ms);
+    if genesis.terms().attesters().is_none() {
+        remark!("{}", super::withdraw::NO_ATTESTERS);
+    }
     Ok(())
 }

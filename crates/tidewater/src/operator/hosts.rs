@@ -111,6 +111,7 @@ fn new(args: NewArgs) -> Result<()> {
     say!("Give each host genesis.json, cluster.json and the folders of its own nodes.");
     say!("Keep {} safe: its balance pays the stakes of gateways that join.", args.out.join(FUNDED_KEY).display());
     say!("Gateways pay for no strangers until you choose whom they pay for: see docs/operating/fees.md.");
+    say!("{}", super::withdraw::NO_ATTESTERS);
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Error, Result, bail, ensure};
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, Gateway, OrderId, Outcome, Query, Rejection, Request, Standing};
 use tidewater_ledger_client::{Client, Error as LedgerError};
-use tidewater_node::FirstBoot;
+use tidewater_node::{Config, FirstBoot};
 use tidewater_rules::{
     LATEST_RULES, PROVIDER_RULES, PublicKey, SecretKey,
     naming::{check_label, check_zone, zone_among, zone_and_provider},
@@ -21,9 +21,11 @@ use self::folder::{API_PORT, Folder};
 use tokio::time::timeout;
 
 use super::{
+    is_locked,
     membership::{Addresses, registration},
     moving,
     owner::{OwnerChoice, OwnerKey, UNOWNED_RISK},
+    place::{Place, how_to_take_over},
     shell_word,
 };
 
@@ -94,22 +96,44 @@ pub async fn run(args: Args) -> Result<()> {
         _ => error,
     })?;
     let config = shell_word(&folder.config_file());
-    if terms.fees().is_some() {
+    if terms.fees().is_some()
+        && let Ok(Some((_, page))) = ledger.query(Query::account(folder.key.public())).await
+        && page.accounts.iter().all(|account| account.balance == 0)
+    {
         say!("Until `tidewater transfer` gives its key money for fees, it has only its free allowance.");
     }
-    say!("Back up {}. Start the gateway now, on this machine alone, and check it:", shell_word(&folder.key_file));
-    say!("  tidewater run --config {config}\n  tidewater doctor --config {config}");
+    let key_file = shell_word(&folder.key_file);
+    if is_locked(&Config::load(&folder.config_file())?.data_dir) {
+        say!("Back up {key_file}. The gateway is running. Check it:");
+    } else {
+        say!(
+            "Back up {key_file}. Unless it runs elsewhere, start the gateway now, on this machine alone, and check it:"
+        );
+        say!("  tidewater run --config {config}");
+    }
+    say!("  tidewater doctor --config {config}");
     Ok(())
 }
 
 async fn join(args: &Args, folder: &Folder, ledger: &Client, least: u64, payer: Option<&SecretKey>) -> Result<()> {
     let (key, name, api) = (&folder.key, &args.name, args.api());
     let gateways = registry_for(ledger, key.public()).await?;
-    if let Some(entry) = gateways.iter().rfind(|gateway| gateway.member.key == key.public()) {
-        check_entry(args, ledger, entry).await?;
-        folder.configure(args)?;
-        say!("{name} is registered already, as gateway {}.", entry.member.id);
-        return Ok(());
+    match Place::of(&gateways, &key.public()) {
+        Place::Listed(entry) => {
+            check_entry(args, ledger, entry).await?;
+            folder.configure(args)?;
+            say!("{name} is registered already, as gateway {}.", entry.member.id);
+            return Ok(());
+        }
+        // A stranger who names the key must not keep it from joining.
+        Place::Awaited(Gateway { member, .. }) => {
+            if let Some(OwnerKey(owner)) = args.owner.required()?
+                && ledger.ownership(member.id).await?.1.owner == Some(owner)
+            {
+                bail!("that owner has named this folder's key for {}. {}", member.name, how_to_take_over(&member.name));
+            }
+        }
+        Place::Unlisted => {}
     }
     // Only now, since a stake that has been raised does not bind a gateway which is registered.
     let stake = args.stake.unwrap_or(least);
@@ -137,7 +161,7 @@ async fn join(args: &Args, folder: &Folder, ledger: &Client, least: u64, payer: 
 /// A key that the last block shows as leaving may have withdrawn since, so then the next block decides.
 async fn registry_for(ledger: &Client, key: PublicKey) -> Result<Vec<Gateway>> {
     let Some((block, page)) = ledger.query(Query::GATEWAYS).await? else { return Ok(Vec::new()) };
-    if !page.gateways.iter().any(|entry| entry.member.key == key && entry.standing == Standing::Leaving) {
+    if Place::of(&page.gateways, &key).listed().is_none_or(|entry| entry.standing != Standing::Leaving) {
         return Ok(page.gateways);
     }
     timeout(moving::patience(ledger), ledger.wait_above(block.value.height))

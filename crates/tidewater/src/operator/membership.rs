@@ -4,7 +4,7 @@ mod retry;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 pub use retry::{Repeat, Retry};
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, Gateway, Outcome, Query};
@@ -19,6 +19,7 @@ use super::{
     founders::{check_published, one_machine},
     moving,
     owner::{OwnerChoice, OwnerKey},
+    place::{Place, how_to_take_over},
 };
 
 #[derive(clap::Args)]
@@ -130,7 +131,7 @@ pub async fn transfer(TransferArgs { genesis, key, to, amount, retry }: Transfer
 /// The registry's entry for a key in the latest block, and the last slot settled by then.
 pub async fn registered(ledger: &Client, key: PublicKey) -> Result<Option<(Gateway, Slot)>> {
     let Some((block, page)) = ledger.query(Query::GATEWAYS).await? else { return Ok(None) };
-    let gateway = page.gateways.into_iter().rfind(|gateway| gateway.member.key == key);
+    let gateway = Place::of(&page.gateways, &key).listed().cloned();
     Ok(gateway.map(|gateway| (gateway, block.value.tip.position.slot)))
 }
 
@@ -195,12 +196,25 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             (Action::NameProvider(provider), "It counts from one of the next epochs to be published.")
         }
         Leave(_) => (Action::Leave, "Keep the node running until `gateway show` gives an unlock_height."),
-        Rejoin(_) => (Action::Rejoin, "It is a candidate for the next epoch to be published."),
-        Withdraw(_) => (Action::Withdraw, "The stake is back in the key's balance."),
+        Rejoin(_) => (
+            Action::Rejoin,
+            "It is a candidate for the next epoch to be published, unless it owes over a 16th of its stake in fees.",
+        ),
+        Withdraw(_) => (
+            Action::Withdraw,
+            "The stake is back in the key's balance, less any fees that it owed. `tidewater transfer` pays that balance out.",
+        ),
         Show(_) => {
-            let entry = registered(&ledger, key.public()).await?;
-            let (gateway, _) = entry.context("the latest block does not list this key; an order shows in the next")?;
-            show!("{}", serde_json::to_string_pretty(&gateway)?)?;
+            let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
+            match Place::of(&gateways, &key.public()) {
+                Place::Listed(gateway) => show!("{}", serde_json::to_string_pretty(gateway)?)?,
+                Place::Awaited(Gateway { member, .. }) => bail!(
+                    "the latest block does not list this key, but the owner of {} has named it. {}",
+                    member.name,
+                    how_to_take_over(&member.name)
+                ),
+                Place::Unlisted => bail!("the latest block does not list this key; an order shows in the next"),
+            }
             return Ok(());
         }
     };

@@ -14,12 +14,17 @@ mod join;
 mod membership;
 mod moving;
 mod owner;
+mod place;
 mod rejoin;
 mod rules;
 mod sign_off;
 mod withdraw;
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, ensure};
 pub use owner::OwnerKey;
@@ -167,6 +172,14 @@ fn mark_move(config: &Config) -> Result<()> {
     tidewater_node::mark_move(config)?;
     say!("Marked {}. Move or copy it whole, and start {} on it.", config.data_dir.display(), config.name);
     Ok(())
+}
+
+/// Whether a node has this data folder open. Trying the lock could make one fail that starts at this moment, so it reads the
+/// kernel's list.
+fn is_locked(dir: &Path) -> bool {
+    let (Ok(folder), Ok(locks)) = (fs::metadata(dir), fs::read_to_string("/proc/locks")) else { return false };
+    let (major, minor) = (rustix::fs::major(folder.dev()), rustix::fs::minor(folder.dev()));
+    locks.contains(&format!(" {major:02x}:{minor:02x}:{} ", folder.ino()))
 }
 
 /// A path as part of a command that is printed for someone to run.

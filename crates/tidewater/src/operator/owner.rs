@@ -179,6 +179,9 @@ async fn submit(OrderPath { genesis, file: path }: &OrderPath) -> Result<()> {
         OwnerAction::ReplaceKey { .. } => {
             "Run both nodes until `tidewater owner show` says until when the old key is locked."
         }
+        OwnerAction::Withdraw { .. } => {
+            "The next block shows it. The money for fees stays on the node's key, until `tidewater transfer` pays it out."
+        }
         _ => "The next block shows it.",
     };
     let ledger = Client::new(genesis);

@@ -12,6 +12,9 @@ use tidewater_rules::{EngineResult, Withdrawal, WithdrawalProof};
 use super::rules::attester_words;
 use crate::user::read_text;
 
+/// For whoever founds a chain without attesters, or deposits on one.
+pub const NO_ATTESTERS: &str = "The chain has no attesters, so no deposit can leave it until its operators vote some in: see docs/using/withdrawals.md.";
+
 #[derive(clap::Args)]
 pub struct LedgerArgs {
     #[arg(long, value_name = "FILE")]

@@ -233,3 +233,21 @@ async fn every_command_says_what_to_do_about_rules_that_no_longer_run() {
     let has_logged = async || fs::read_to_string(&log).ok().filter(|text| text.contains("orders nothing"));
     eventually("the node logs it", has_logged).await;
 }
+
+#[tokio::test]
+async fn the_doctor_passes_on_the_running_nodes_settings_and_the_replicas_refusal() {
+    let bench = Bench::start(8, 0).await;
+    let (file, edited) = (&bench.node("gateway-0").config, bench.folder.path().join("edited.toml"));
+    let mut config = Config::load(file).unwrap();
+    fs::write(&edited, config.to_toml().unwrap()).unwrap();
+    diagnosed(&edited, &[], "ready", "it is ready").await;
+    config.gateway.sponsored_bytes_per_s += 1;
+    fs::write(&edited, config.to_toml().unwrap()).unwrap();
+    diagnosed(&edited, &["settings"], "settings", "Restart the node").await;
+
+    let mut genesis = read_genesis(&config.genesis).unwrap();
+    (genesis.block_ms, config.genesis) = (12_000, bench.folder.path().join("unedited.json"));
+    tidewater_node::write_json(&config.genesis, &genesis).unwrap();
+    fs::write(&edited, config.to_toml().unwrap()).unwrap();
+    diagnosed(&edited, &["files"], "files", "serve another chain").await;
+}

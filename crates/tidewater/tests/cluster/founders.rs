@@ -26,7 +26,7 @@ fn each_route_asks_for_an_owner_before_it_writes_anything() {
     let (dir, gateway) = (folder.path(), "--config net/nodes/gateway-0/config.toml");
     fs::write(dir.join("hosts"), "127.0.0.1 east ledger*3 gateway*8").unwrap();
     fails(dir, "cluster new --hosts hosts --out net", NEEDS_OWNER);
-    succeeds(dir, "cluster new --hosts hosts --out net --no-owner");
+    assert!(succeeds(dir, "cluster new --hosts hosts --out net --no-owner").contains("no attesters"));
     fails(dir, &describe("gateway-0", 1), NEEDS_OWNER);
     fails(
         dir,

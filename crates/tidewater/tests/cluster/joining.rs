@@ -87,6 +87,8 @@ async fn a_join_that_fails_is_finished_by_the_next_and_the_gateway_saves() {
 
     let _gateway = Process::start(&dir.join("oslo"), "run --config config.toml");
     diagnosed(&config, &[], "api", "it answers at").await;
+    let again = succeeds(dir, &line);
+    assert!(again.contains("is running") && !again.contains("tidewater run"), "{again}");
     save(&client(&bench.cluster.genesis, [format!("http://127.0.0.1:{}", ports.list()[1])]), "hello").await;
     assert_eq!(balance(&bench, SecretKey::from_seed(BANK).public()).await, 4 * STAKE);
 }

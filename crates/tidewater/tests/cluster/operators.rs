@@ -43,7 +43,8 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
         format!("genesis --name test --out genesis.json --fund {bank}=5000000000 {}", files.join(" "))
     };
     fails(dir, &make(10), "8 to 256 gateways");
-    succeeds(dir, &make(11));
+    let made = outcome(dir, &make(11));
+    assert!(made.status.success() && String::from_utf8_lossy(&made.stderr).contains("no attesters"), "{made:?}");
     let mut genesis: Value = tidewater_node::read_json(&dir.join("genesis.json")).unwrap();
     for (setting, value) in [("block_ms", 500), ("lookahead_slots", 3), ("epoch_slots", 2), ("claim_blocks", 1)] {
         genesis[setting] = json!(value);

@@ -26,7 +26,8 @@ async fn an_owner_signs_an_order_in_a_file_and_the_node_shows_it() {
     let [owner, _] = ["owner", "other"].map(|name| succeeds(dir, &format!("owner new {name}.key")));
     assert_eq!(succeeds(dir, "owner key owner.key"), owner);
 
-    let new = keys::generate().public();
+    fs::create_dir(dir.join("new")).unwrap();
+    let new = keys::create(&dir.join("new/node.key")).unwrap().public();
     let draft = format!(
         "owner draft --genesis {genesis} --gateway gateway-0 --out order.json \
          replace-key --key {new} --address 127.0.0.1:1 --api http://127.0.0.1:1"
@@ -67,6 +68,14 @@ async fn an_owner_signs_an_order_in_a_file_and_the_node_shows_it() {
     assert_eq!((own.stake, own.last_order.unwrap().kind), (1_000_000_000, OrderKind::ReplaceKey));
     let metrics = get(&node.api, "/metrics").await.unwrap();
     assert!(metrics.contains("tidewater_blocks_since_order{order=\"replace_key\"}"), "{metrics}");
+    // A new node under the wrong name is never led to pay a second stake.
+    let settings = format!("role = 'gateway'\nname = 'other'\ngenesis = '{genesis}'\napi.listen = '127.0.0.1:1'");
+    fs::write(dir.join("new/config.toml"), settings).unwrap();
+    let advice = "To take gateway-0 over";
+    assert!(crate::doctor::Report::of(&dir.join("new/config.toml")).says("registration", advice));
+    fails(dir, "gateway show --config new/config.toml", advice);
+    let join = format!("join --genesis {genesis} --dir new --name other --zone z --address 127.0.0.1:1");
+    fails(dir, &format!("{join} --owner {}", owner.trim()), advice);
     let shown = succeeds(dir, &format!("owner show --genesis {genesis} --gateway {new}"));
     assert!(shown.contains(owner.trim()) && shown.contains(&format!("{new}: id 8, active, in no epoch")), "{shown}");
 }

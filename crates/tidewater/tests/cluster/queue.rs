@@ -29,7 +29,10 @@ async fn messages_are_queued_with_every_gateway_down_and_outlast_the_replicas_re
     let line =
         |key: &std::path::Path, rest| format!("enqueue --genesis {} --key {} {rest}", genesis.display(), key.display());
     for (number, rest) in [(0, "--json --amount 25 deposit"), (1, "--json --hex 00ff")] {
-        let printed: Value = serde_json::from_str(&succeeds(&dir, &line(&key, rest))).unwrap();
+        let output = outcome(&dir, &line(&key, rest));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains("no attesters") == rest.contains("--amount"), "{said}");
+        let printed: Value = serde_json::from_slice(&output.stdout).unwrap();
         assert_eq!(printed["number"], json!(number));
     }
     fails(&dir, &line(&stranger, "free"), "no account");

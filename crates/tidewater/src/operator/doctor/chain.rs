@@ -17,6 +17,8 @@ const ASKED: usize = 12;
 /// A takeover takes less.
 const STILL_MS: u64 = 3_000;
 
+pub const LEDGER_STEP: &str = "Keep every gateway running, and see that the ledger runs and that they reach it.";
+
 /// The node's own status, or else the best news of another gateway. No step that can lose anything rests on it.
 pub async fn view(patient: &Patient, process: &Process, ledger: &Ledger) -> Option<Status> {
     let own = process.status().filter(|status| hears_peers(status)).cloned();
@@ -33,6 +35,11 @@ pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&Status>) -> Fin
     let is_own = status.key == patient.key;
     let whose = if is_own { String::new() } else { format!(", says {}", status.name) };
     let Some(what) = &status.waiting_for else {
+        // Past its schedule no gateway counts as fit, so the margin says nothing of who is up.
+        if !status.ready && status.slot >= status.schedule_end.saturating_sub(1) {
+            let found = format!("its schedule has ended, so it waits for the ledger to publish more{whose}");
+            return Check::Chain.wrong(found, LEDGER_STEP);
+        }
         if status.idle_ms >= STILL_MS {
             let found = format!("the log has not grown for {} s{whose}", status.idle_ms / 1_000);
             return Check::Chain.wrong(found, "Stop no gateway, and ask again in ten seconds.");
@@ -62,7 +69,7 @@ fn judge_margin(state: &str, margin: Option<Margin>, whose: &str, names: &dyn Fn
     let Some(Margin { spare, up, quorum, from_slot, apart, unchecked }) = margin else {
         return Check::Chain
             .note(format!("{state}{whose}; how many gateways it can spare is unknown, since none that was asked says"))
-            .then("Before you stop one, see that `tidewater status` shows the others as up.");
+            .then("Before you stop one, see that `tidewater status --node GATEWAY_URL` shows the others as up.");
     };
     let set = from_slot.map_or(String::new(), |slot| format!(" in the set that begins at slot {slot}"));
     let mut found = format!("{state}, with {up} gateways up where a quorum is {quorum}{set}{whose}");
@@ -73,7 +80,7 @@ fn judge_margin(state: &str, margin: Option<Margin>, whose: &str, names: &dyn Fn
         found += &format!("; whether these hear the others is unknown: {}", names(&unchecked));
     }
     let sure = spare.saturating_sub(unchecked.len() as i64);
-    let step = "Stop no gateway that is up. `tidewater status` shows which are not: have their operators mend them.";
+    let step = "Stop no gateway that is up. `tidewater status --node GATEWAY_URL` shows which are not: have their operators mend them.";
     match up.cmp(&quorum) {
         Ordering::Less => Check::Chain.wrong(found, step),
         Ordering::Equal => Check::Chain.note(found).then(step),
@@ -83,7 +90,7 @@ fn judge_margin(state: &str, margin: Option<Margin>, whose: &str, names: &dyn Fn
         _ if sure > 0 => Check::Chain.ok(format!("{found}; it can spare {sure}")),
         _ => Check::Chain
             .note(found)
-            .then("Before you stop one, have their operators see that `tidewater status` shows the others as up."),
+            .then("Before you stop one, have their operators see that `tidewater status --node GATEWAY_URL` shows the others as up."),
     }
 }
 

@@ -28,9 +28,12 @@ pub enum Check {
     Clock,
     Api,
     Ready,
+    Settings,
+    Withdrawals,
     Archive,
     Syncs,
     Buffers,
+    Alerts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -5,19 +5,18 @@ mod spread;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tidewater_client::unix_ms;
-use tidewater_inbox::{
-    AdoptionStatus, Funds, Gateway, IncarnationRequest, Outcome, Ownership, Query, Request, Standing,
-};
+use tidewater_client::{unix_ms, wire};
+use tidewater_inbox::{AdoptionStatus, Bridge, Funds, Gateway, IncarnationRequest, Outcome, Ownership, Query, Request};
 use tidewater_ledger_client::{
-    CLOCK_TOLERANCE_MS, Client, ClockOffsets, Status,
+    CLOCK_TOLERANCE_MS, Client, ClockOffsets, Error, Status,
     wire::{ArchiveStatus, HistoryStatus},
 };
-use tidewater_rules::{Block, Incarnation, LATEST_RULES, Member, PublicKey, Schedule};
+use tidewater_rules::{Block, Incarnation, LATEST_RULES, Member, PublicKey, Schedule, Slot};
 use tidewater_store::OsDisk;
+use tokio::time::timeout;
 
 use super::{Check, Finding, Patient, Process, finding::listed};
-use crate::operator::check::retired_rules;
+use crate::operator::{check::retired_rules, place::Place};
 
 /// Each try gives a replica about a second.
 const TRIES: usize = 4;
@@ -26,66 +25,138 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Ledger {
     /// The answers of the replicas, in the order of the genesis.
     pub replicas: Vec<Option<Status>>,
+    /// What those that gave no status have said instead.
+    refusals: Vec<Option<String>>,
     pub registry: Option<(Block, Vec<Gateway>)>,
-    /// What the node has kept, with the ledger's newest epoch.
+    /// What the node has kept, with the ledger's epochs that are not over.
     pub schedule: Schedule,
     adoption: Option<AdoptionStatus>,
-    ownership: Option<Ownership>,
-    funds: Option<Funds>,
+    pub ownership: Option<Ownership>,
+    pub funds: Option<Funds>,
+    /// What the node's key holds, and what its gateway owes in fees. Zero if unknown.
+    pub balance: u64,
+    pub debt: u64,
+    pub bridge: Option<Bridge>,
     /// Which folder it takes for the gateway's own.
     pub incarnation: Option<Incarnation>,
     clock: ClockOffsets,
 }
 
 impl Ledger {
+    pub fn unanswered(schedule: Schedule) -> Ledger {
+        let (replicas, refusals, registry, adoption, ownership, funds, balance, debt, bridge, incarnation, clock) =
+            Default::default();
+        Ledger {
+            replicas,
+            refusals,
+            registry,
+            schedule,
+            adoption,
+            ownership,
+            funds,
+            balance,
+            debt,
+            bridge,
+            incarnation,
+            clock,
+        }
+    }
+
     pub async fn survey(Patient { config, genesis, key, .. }: &Patient) -> Ledger {
         let client = Client::new(genesis.clone()).with_timeout(PATIENCE);
         let ask = async |replica| {
+            let mut refusal = None;
             for _ in 0..TRIES {
-                if let Ok(status) = client.status(replica).await {
-                    let times = client.times(replica, || None).await.unwrap_or_default();
-                    return (Some(status), times.offsets(unix_ms()));
+                match client.status(replica).await {
+                    Ok(status) => {
+                        let times = client.times(replica, || None).await.unwrap_or_default();
+                        return ((Some(status), None), times.offsets(unix_ms()));
+                    }
+                    Err(error) => {
+                        if let Ok(Error::Unavailable(why)) = error.downcast() {
+                            refusal = Some(why);
+                        }
+                    }
                 }
             }
-            Default::default()
+            ((None, refusal), ClockOffsets::default())
         };
-        let (replicas, clocks): (Vec<_>, Vec<_>) =
+        let ((replicas, refusals), clocks): ((Vec<_>, Vec<_>), Vec<_>) =
             join_all((0..genesis.ledger.len()).map(ask)).await.into_iter().unzip();
         let clock = clocks.into_iter().max_by_key(|clock| (clock.ledger_ms.is_some(), clock.gateways_ms.is_some()));
         let schedule = tidewater_settle::cached_schedule(genesis, &OsDisk, &config.data_dir);
-        let mut ledger = Ledger {
-            replicas,
-            schedule,
-            clock: clock.unwrap_or_default(),
-            registry: None,
-            adoption: None,
-            ownership: None,
-            funds: None,
-            incarnation: None,
-        };
+        let mut ledger =
+            Ledger { replicas, refusals, clock: clock.unwrap_or_default(), ..Ledger::unanswered(schedule) };
         if ledger.replicas.iter().any(Option::is_some) {
             let newest_epoch = async { client.epoch(client.latest().await.ok()??.epoch).await.ok()? };
-            let (registry, adoption, epoch) =
-                tokio::join!(client.query(Query::GATEWAYS), client.adoption(), newest_epoch);
+            let page = async |query| Some(client.query(query).await.ok()??.1);
+            let (registry, adoption, epoch, bridge, own) = tokio::join!(
+                client.query(Query::GATEWAYS),
+                client.adoption(),
+                newest_epoch,
+                page(Query::BRIDGE),
+                page(Query::account(*key))
+            );
             ledger.registry = registry.ok().flatten().map(|(block, page)| (block.value, page.gateways));
             ledger.adoption = adoption.ok();
+            ledger.bridge = bridge.and_then(|page| page.bridge);
+            ledger.balance = own.and_then(|page| Some(page.accounts.first()?.balance)).unwrap_or(0);
             epoch.into_iter().for_each(|epoch| ledger.schedule.insert(epoch.value.clone()));
+            _ = timeout(PATIENCE, ledger.fetch_open_epochs(&client)).await;
         }
-        if let Some(entry) = ledger.entry(key) {
-            ledger.ownership = client.ownership(entry.member.id).await.ok().map(|(_, ownership)| ownership);
+        if let Some(id) = ledger.entry(key).map(|entry| entry.member.id) {
+            ledger.ownership = client.ownership(id).await.ok().map(|(_, ownership)| ownership);
             let question = Request::Incarnation(IncarnationRequest { key: *key, raise: None });
             if let Ok(Outcome::Incarnation(current)) = client.submit(&question).await {
                 ledger.incarnation = Some(current);
             }
-            if ledger.schedule.newest_terms().fees().is_some() {
-                ledger.funds = client.query(Query::FEES).await.ok().flatten().and_then(|(_, page)| page.funds);
+            if let Ok(Some((_, page))) = client.query(Query::FEES).await {
+                let staker = page.funds.as_ref().map_or(id, |funds| funds.staker(id));
+                ledger.debt = page.tabs.iter().find(|tab| tab.gateway == staker).map_or(0, |tab| tab.debt);
+                ledger.funds = page.funds;
             }
         }
         ledger
     }
 
+    fn settled_slot(&self) -> Option<Slot> {
+        Some(self.registry.as_ref()?.0.tip.position.slot)
+    }
+
+    /// Fills the gaps that the folder's schedule has after the settled log.
+    async fn fetch_open_epochs(&mut self, client: &Client) -> Option<()> {
+        let mut slot = self.settled_slot()?;
+        while slot < self.schedule.end_slot() {
+            if self.schedule.epoch(slot).is_err() {
+                self.schedule.insert(client.epoch_at(slot).await.ok()??.value.clone());
+            }
+            slot = self.schedule.epoch(slot).ok()?.end_slot;
+        }
+        Some(())
+    }
+
     pub fn entry(&self, key: &PublicKey) -> Option<&Gateway> {
-        self.registry.as_ref()?.1.iter().rfind(|gateway| gateway.member.key == *key)
+        Place::of(&self.registry.as_ref()?.1, key).listed()
+    }
+
+    /// Whether the key has been in a set, and the ledger has since dropped its entry.
+    pub fn has_retired(&self, key: &PublicKey) -> bool {
+        let Some((block, gateways)) = &self.registry else { return false };
+        let mut past = self.schedule.epochs().filter(|epoch| epoch.first_slot <= block.tip.position.slot);
+        matches!(Place::of(gateways, key), Place::Unlisted)
+            && past.any(|epoch| epoch.members.iter().any(|member| member.key == *key))
+    }
+
+    /// The fault, if more replicas refuse the node's genesis file than accept it.
+    pub fn other_chain(&self, Patient { config, .. }: &Patient) -> Option<Finding> {
+        let refusals = self.refusals.iter().flatten().filter(|why| why.ends_with("another chain")).count();
+        (refusals > self.replicas.iter().flatten().count()).then(|| {
+            Check::Files.wrong(
+                format!("{refusals} replicas answer that they serve another chain than {}", config.genesis.display()),
+                "Compare your genesis file with theirs, since any edit makes another chain. If yours is wrong, stop the node, \
+                 and start it with theirs on an empty data_dir. Run `init` first only if this key has never run on that chain.",
+            )
+        })
     }
 
     /// Those of the newest epoch known.
@@ -93,26 +164,14 @@ impl Ledger {
         self.schedule.epochs().next_back().map_or(&[], |epoch| &epoch.members)
     }
 
-    pub fn findings(&self, patient: &Patient, process: &Process) -> Vec<Finding> {
+    pub fn findings(&self, patient: &Patient, process: &Process, view: Option<&wire::Status>) -> Vec<Finding> {
         let running = process.status().map(|status| status.rules.program);
         let mut findings = vec![self.health(patient), self.rules(running), judge_clock(self.clock)];
-        findings.extend(self.schedule.epochs().next_back().map(|epoch| spread::judge(&patient.genesis, epoch)));
-        findings.extend(patient.is_gateway().then(|| self.registration(patient)));
+        findings.push(spread::examine(&self.schedule, self.settled_slot().or(view.map(|status| status.slot)), view));
         findings.extend(self.entry(&patient.key).map(|_| match self.ownership {
             Some(ownership) => super::owner::judge(ownership, patient),
             None => Check::Owner.note("unknown, since the ledger has not answered"),
         }));
-        if let (Some(entry), Some(fees), Some(funds)) =
-            (self.entry(&patient.key), self.schedule.newest_terms().fees(), &self.funds)
-        {
-            findings.push(super::fees::judge(
-                patient,
-                entry.member.id,
-                self.schedule.newest_terms().stake,
-                fees,
-                funds,
-            ));
-        }
         if let Some(place) = patient.genesis.ledger.iter().position(|replica| replica.key == patient.key) {
             let status = self.replicas[place].as_ref();
             let height = self.replicas.iter().flatten().map(|status| status.height).max().unwrap_or(0);
@@ -122,17 +181,19 @@ impl Ledger {
     }
 
     fn health(&self, Patient { genesis, .. }: &Patient) -> Finding {
-        let troubles = genesis.ledger.iter().zip(&self.replicas).filter_map(|(replica, status)| {
-            let why = status.as_ref().map_or(Some("no answer"), |status| status.waiting_for.as_deref())?;
-            Some(format!("{} ({why})", replica.name))
-        });
+        let troubles =
+            genesis.ledger.iter().zip(&self.replicas).enumerate().filter_map(|(place, (replica, status))| {
+                let instead = self.refusals.get(place).and_then(Option::as_deref).unwrap_or("no answer");
+                let why = status.as_ref().map_or(Some(instead), |status| status.waiting_for.as_deref())?;
+                Some(format!("{} ({why})", replica.name))
+            });
         let (troubles, all) = (Vec::from_iter(troubles), genesis.ledger.len());
         let found = format!("{} of {all} replicas are ready; not {}", all - troubles.len(), listed(&troubles));
         if troubles.is_empty() {
             Check::Ledger.ok(format!("all {all} replicas are ready"))
         } else if all - troubles.len() >= genesis.ledger_majority() {
             Check::Ledger.note(found).then("Stop no other replica meanwhile.")
-        } else if self.replicas.iter().all(Option::is_none) {
+        } else if self.replicas.iter().all(Option::is_none) && self.refusals.iter().all(Option::is_none) {
             let step = "Check that UDP can leave this machine, and that the genesis file is this chain's. \
                         If so, have the replicas started. Keep gateways running.";
             Check::Ledger.wrong("no replica answers", step)
@@ -175,47 +236,6 @@ impl Ledger {
                 .note(format!("the chain is on version {needed}, and lacks the fixes that need version {LATEST_RULES}"))
                 .then(format!("Once all nodes and clients are upgraded, have a quorum order `adopt --version {LATEST_RULES}`.")),
             _ => Check::Rules.ok(format!("this program has version {needed}, which the chain needs")),
-        }
-    }
-
-    fn registration(&self, patient: &Patient) -> Finding {
-        let check = Check::Registration;
-        let Some((block, gateways)) = &self.registry else {
-            return check.note("unknown without a block of the ledger");
-        };
-        let Some(entry) = self.entry(&patient.key) else {
-            let step = if gateways.iter().any(|gateway| gateway.member.name == patient.config.name) {
-                "Another key has this name. To replace that key, have its owner order `replace-key`, and wait for the \
-                 next block. To add a gateway, choose another name and run `tidewater join` on this folder."
-            } else {
-                "Run `tidewater join` on this folder. If you just have, wait for the next block."
-            };
-            return check.wrong(format!("block {} does not list this key", block.height), step);
-        };
-        let found = format!("{}, as {}, with a stake of {}", entry.standing.name(), entry.member.name, entry.stake);
-        let wait_s = |slot| patient.genesis.slot_start_ms(slot).saturating_sub(block.time_ms) / 1_000;
-        match (entry.standing, entry.unlock_height) {
-            (Standing::Active, _) => {
-                match entry.first_slot.filter(|_| entry.end_slot > block.tip.position.slot).map(wait_s) {
-                    None => check
-                        .note(format!("{found}; it waits for a place in the set"))
-                        .then("That needs it to be running."),
-                    Some(0) => check.ok(found),
-                    Some(seconds) => check.ok(format!("{found}; its duties begin in about {seconds} s")),
-                }
-            }
-            (Standing::Absent, _) => check.wrong(found, "Keep it running and in reach. It asks to rejoin by itself."),
-            (Standing::Slashed, _) => check.wrong(
-                found,
-                "Keep its folder and log, and find the cause, such as a second process or a restored snapshot. \
-                 To come back, join with a new key.",
-            ),
-            (Standing::Leaving, None) => check
-                .note(found)
-                .then("Keep it running for its last duties. If you did not order this, a key is stolen."),
-            (Standing::Leaving, Some(height)) => check
-                .note(format!("{found}, which unlocks at block {height}; this is block {}", block.height))
-                .then("It has no more duties, so you may stop it."),
         }
     }
 }
@@ -278,17 +298,7 @@ mod tests {
     #[test]
     fn a_node_that_still_runs_an_older_program_lacks_the_rules() {
         let genesis = tidewater_rules::Genesis::new("rig", 0, Vec::new(), Vec::new());
-        let (replicas, registry, adoption, ownership, funds, incarnation, clock) = Default::default();
-        let ledger = Ledger {
-            schedule: Schedule::new(genesis),
-            replicas,
-            registry,
-            adoption,
-            ownership,
-            funds,
-            incarnation,
-            clock,
-        };
+        let ledger = Ledger::unanswered(Schedule::new(genesis));
         let is_wrong = |running| ledger.rules(running).verdict == Verdict::Wrong;
         assert_eq!([Some(LATEST_RULES - 1), Some(LATEST_RULES), None].map(is_wrong), [true, false, false]);
     }

@@ -1,19 +1,22 @@
 //! Whether the node runs and is ready, and if it does not run, how to start it on the folder that it has.
 
-use std::{fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path, sync::Arc};
+use std::{net::SocketAddr, sync::Arc};
 
 use serde_json::{Value, json};
 use tidewater_client::{Error, Rpc, wire::Status};
 use tidewater_inbox::Standing;
 use tidewater_ledger_client::wire::HistoryStatus;
-use tidewater_node::{Config, FirstBoot, Role, inspect_folder};
+use tidewater_node::{Config, FirstBoot, Role, UnreadyReason, inspect_folder};
 use tidewater_rules::{Incarnation, Slot, Succession};
 use tidewater_settle::Settler;
 use tidewater_store::{Contents, OsDisk, Store};
 use tokio::task::spawn_blocking;
 
-use super::{Check, Finding, Ledger, Patient, reach};
-use crate::{operator::first_boots::has_had_duties, supervisor::readiness};
+use super::{Check, Finding, Ledger, Patient, chain::LEDGER_STEP, reach};
+use crate::{
+    operator::{first_boots::has_had_duties, is_locked},
+    supervisor::readiness,
+};
 
 const SECOND_FOLDER: &str = "Do not start it here. A key must never run twice, and a gateway's is slashed for that.";
 
@@ -61,17 +64,11 @@ impl Process {
     }
 }
 
-/// Trying the lock could make a node fail that starts at this moment, so it reads the kernel's list.
-fn is_locked(dir: &Path) -> bool {
-    let (Ok(folder), Ok(locks)) = (fs::metadata(dir), fs::read_to_string("/proc/locks")) else { return false };
-    let (major, minor) = (rustix::fs::major(folder.dev()), rustix::fs::minor(folder.dev()));
-    locks.contains(&format!(" {major:02x}:{minor:02x}:{} ", folder.ino()))
-}
-
 pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> Vec<Finding> {
     let api = patient.config.api.listen;
     let entry = ledger.entry(&patient.key).filter(|_| patient.is_gateway());
-    let has_left = entry.is_some_and(|entry| entry.standing == Standing::Leaving && entry.unlock_height.is_some());
+    let has_left = entry.is_some_and(|entry| entry.standing == Standing::Leaving && entry.unlock_height.is_some())
+        || patient.is_gateway() && ledger.has_retired(&patient.key);
     match process {
         Process::Stopped if has_left => vec![Check::Process.note("it is not running, and has left the schedule")],
         Process::Stopped => match reach::sign_of_life(patient, ledger).await {
@@ -100,7 +97,7 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
                 Err(_) if has_left => Check::Ready.note("it takes no transactions, since it has left the schedule"),
                 Err(why) => Check::Ready.wrong(
                     why.to_string().trim_start_matches("not ready: "),
-                    "If it has just started or joined, wait. Otherwise read its log.",
+                    step_while_unready(patient, &why.to_string()),
                 ),
                 Ok(()) => match status.as_ref().and_then(|status| status.declines.as_ref()) {
                     Some(why) => Check::Ready
@@ -115,8 +112,37 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
                 false => Check::Process.note(format!("it runs release {release}, and this program is {own}")),
             };
             let folder = Check::Folder.ok("the node has it open, and watches it");
-            [folder, runs, ready].into_iter().chain(history.as_ref().and_then(judge_pruning)).collect()
+            let running_hash = status.as_ref().and_then(|status| status.settings_hash).filter(|_| release == own);
+            let settings = running_hash.filter(|hash| *hash != patient.settings_hash).map(|_| {
+                Check::Settings.wrong(
+                    "the node runs with other settings than its file has, and the other lines go by the file",
+                    "Restart the node to apply them. For a gateway, see first that the `chain` line is ok.",
+                )
+            });
+            [folder, runs, ready].into_iter().chain(settings).chain(history.as_ref().and_then(judge_pruning)).collect()
         }
+    }
+}
+
+/// `why` is what the node answers at /readyz.
+fn step_while_unready(patient: &Patient, why: &str) -> String {
+    use UnreadyReason::*;
+    let is_any = |reasons: &[UnreadyReason]| reasons.iter().any(|reason| why.contains(reason.words()));
+    let section = |name: &str| format!("Keep it running, and see \"{name}\" in docs/operating/failures.md.");
+    if why.contains("application for admission") {
+        format!("Start or mend the admission service at {}. The node needs no restart.", patient.config.admission.url)
+    } else if is_any(&[DiskStuck]) {
+        section("A disk is full")
+    } else if is_any(&[Unheard, NoParents]) {
+        section("A node is cut off")
+    } else if is_any(&[PastSchedule, BacklogFull, AwaitsSlashings]) {
+        LEDGER_STEP.into()
+    } else if is_any(&[NoQuorum, StandsStill, SlotOverdue]) {
+        format!("Keep it running. {} shows whom it hears, and what the chain waits for.", patient.status_command())
+    } else if is_any(&[Stopping]) {
+        "Let it stop, and then start it again.".into()
+    } else {
+        "If it has just started or joined, wait. Otherwise read its log.".into()
     }
 }
 
@@ -157,7 +183,7 @@ async fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
         }
         Contents::Copy if patient.is_gateway() => Check::Folder.wrong(
             "it is a copy that was not marked for a move, so a start on it gives up the gateway's votes",
-            "Run `tidewater move` on the original, and copy that again. Start on this one only if the original is lost.",
+            "Run `tidewater move --config FILE` on the original, and copy that again. Start on this one only if the original is lost.",
         ),
         Contents::WithoutVotes if patient.is_gateway() => {
             Check::Folder.note("it has no record of the gateway's votes, so the gateway recovers from its peers")

@@ -157,7 +157,8 @@ pub async fn sign_of_life(patient: &Patient, ledger: &Ledger) -> Option<String> 
 
 /// The node `is_hidden` from its own machine if it answers only callers from outside.
 fn judge_api(Member { api, key, .. }: &Member, status: Result<Status, Error>, is_hidden: bool) -> Finding {
-    let step = "Check api.listen, the firewall and any proxy. If the URL is wrong, run `tidewater gateway update`.";
+    let step = "Check api.listen, the firewall and any proxy. If the URL is wrong, publish another, as \
+                \"Move a node\" in docs/operating/failures.md says.";
     match status {
         Ok(status) if status.key == *key => Check::Api.ok(format!("it answers at {api}")),
         Ok(status) => Check::Api.wrong(format!("{} answers at {api} in its place", status.name), step),

@@ -9,6 +9,7 @@ use tidewater_ledger_client::{Client, Error};
 use tidewater_rules::{GatewayId, PublicKey};
 
 use super::OwnerKey;
+use crate::operator::place::Place;
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -40,10 +41,11 @@ impl Target {
         loop {
             let (block, page) = ledger.query(Query::GATEWAYS).await?.context("the ledger has no block yet")?;
             let (height, mut entries) = (block.value.height, page.gateways);
-            let is_wanted = |entry: &&Gateway| key.map_or(entry.member.name == *wanted, |key| entry.member.key == key);
-            let found = entries.iter().rfind(is_wanted);
-            let awaited = key.filter(|_| found.is_none());
-            let found = found.or_else(|| awaited.and_then(|key| entries.iter().find(|entry| entry.awaits(&key))));
+            let (found, awaited) = match key.map(|key| Place::of(&entries, &key)) {
+                None => (entries.iter().rfind(|entry| entry.member.name == *wanted), None),
+                Some(Place::Awaited(entry)) => (Some(entry), key),
+                Some(place) => (place.listed(), None),
+            };
             let member = found.with_context(|| format!("the latest block lists no gateway {wanted}"))?.member.clone();
             entries.retain(|entry| entry.member.name == member.name);
             match ledger.ownership(member.id).await {

@@ -1,24 +1,67 @@
 //! Which zone or provider the chain could not bear to lose.
 
-use tidewater_rules::{Damage, Epoch, Exposure, FailureDomain, Genesis, PROVIDER_RULES};
+use tidewater_client::wire::{PeerState, Status};
+use tidewater_rules::{Damage, Epoch, Exposure, FailureDomain, Genesis, PROVIDER_RULES, Schedule, Slot};
 
-use crate::operator::doctor::{Check, Finding, finding::listed};
+use crate::operator::doctor::{Check, Finding, Verdict, finding::listed};
 
+/// Judges every set from the slot `reached` on, since the chain has to get through them all.
+///
 /// It is never a fault, since no one operator can mend it, and an upgrade waits for a report without faults.
-pub fn judge(genesis: &Genesis, epoch: &Epoch) -> Finding {
-    let (exposures, all) = (Exposure::of(genesis, epoch), epoch.members.len());
-    let unnamed = epoch.members.iter().filter(|member| member.provider().is_none()).count();
+pub fn examine(schedule: &Schedule, reached: Option<Slot>, view: Option<&Status>) -> Finding {
+    let last = schedule.end_slot().saturating_sub(1);
+    let Some(mut epochs) = reached.and_then(|slot| schedule.epochs_over(slot.min(last), last).ok()) else {
+        return Check::Spread.note("unknown without the epochs that are not over");
+    };
+    let genesis = schedule.genesis();
+    epochs
+        .dedup_by(|later, earlier| later.members == earlier.members && later.rules(genesis) == earlier.rules(genesis));
+    let finding = judge(genesis, &epochs);
+    // Only a gateway of the set knows who is up.
+    let peers = view.filter(|status| status.margin.is_some()).map_or(&[][..], |status| &status.peers);
+    let away = peers.iter().filter(|peer| !matches!(peer.state, PeerState::Up | PeerState::Declining));
+    match &Vec::from_iter(away.map(|peer| &peer.name))[..] {
+        [] => finding,
+        away => {
+            let found = format!("with all gateways up, {}; not up: {}", finding.found, listed(away));
+            Finding { verdict: Verdict::Note, step: finding.step, ..Check::Spread.ok(found) }
+        }
+    }
+}
+
+/// `epochs` are the oldest first, and at least one.
+fn judge(genesis: &Genesis, epochs: &[&Epoch]) -> Finding {
+    let mut exposures: Vec<Exposure> = Vec::new();
+    let mut is_lasting = false;
+    for epoch in epochs {
+        let found = Exposure::of(genesis, epoch);
+        is_lasting = !found.is_empty();
+        for exposure in found {
+            if exposures.iter().all(|known| known.domain != exposure.domain) {
+                exposures.push(exposure);
+            }
+        }
+    }
+    let count_unnamed = |epoch: &Epoch| epoch.members.iter().filter(|member| member.provider().is_none()).count();
+    let newest = epochs[epochs.len() - 1];
+    let epoch = epochs.iter().copied().max_by_key(|epoch| count_unnamed(epoch)).unwrap_or(newest);
+    let (unnamed, all) = (count_unnamed(epoch), epoch.members.len());
     if !exposures.is_empty() {
         Check::Spread
             .note(format!("the chain cannot bear to lose {}", listed(&Vec::from_iter(exposures.iter().map(words)))))
-            .then("Add gateways in other zones and at other providers, or move some there.")
+            .then(match is_lasting {
+                true => "Add gateways in other zones and at other providers, or move some there.".into(),
+                false => {
+                    format!("That ends once the set that begins at slot {} has settled a slot.", newest.first_slot)
+                }
+            })
     } else if unnamed == 0 {
         Check::Spread.ok("the chain bears the loss of any one zone or provider")
     } else {
         let found =
             format!("the chain bears the loss of any one zone, but {unnamed} of {all} gateways name no provider");
         Check::Spread.note(found).then(if epoch.rules(genesis) >= PROVIDER_RULES {
-            "Have their operators run `tidewater gateway name-provider`.".into()
+            "Have their operators run `tidewater gateway name-provider --config FILE --provider NAME`.".into()
         } else {
             format!("They can once the chain has version {PROVIDER_RULES} of the rules.")
         })
@@ -49,7 +92,7 @@ mod tests {
         let (key, text) = (SecretKey::from_seed([1; 32]).public(), String::new);
         let member = |id| Member { id, name: text(), key, zone: zone_of(id), address: text(), api: text() };
         let genesis = Genesis::new("rig", 0, Vec::new(), (0..16).map(member).collect());
-        judge(&genesis, &genesis.first_epoch()).found
+        judge(&genesis, &[&genesis.first_epoch()]).found
     }
 
     #[test]
