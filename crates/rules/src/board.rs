@@ -239,6 +239,13 @@ pub enum Errand {
 }
 
 impl Errand {
+    /// Leaves out the notices that were `given` ahead of it. An upload begins with its own, which a slow line would carry twice.
+    pub fn leave_out(&mut self, given: &[Post]) {
+        let Errand::Post(posts) = self else { return };
+        let given = Vec::from_iter(given.iter().map(crate::encode));
+        posts.retain(|post| !(matches!(post, Post::Notice(_)) && given.contains(&crate::encode(post))));
+    }
+
     /// Makes each notice an errand of its own, ahead of the rest. So none waits behind an upload on a slow line, and one that is
     /// refused holds no tail back.
     pub fn evidence_first(mut errands: Vec<Errand>) -> Vec<Errand> {

@@ -9,7 +9,7 @@ use std::{
 
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::Error;
-use tidewater_rules::{Anchor, Board, Errand, Holdings, Notes, POST_BYTES, Post, Verify, encode};
+use tidewater_rules::{Anchor, Board, Errand, Holdings, Notes, POST_BYTES, Post, Verify};
 use tidewater_store::Disk;
 use tokio::{
     task::spawn_blocking,
@@ -101,12 +101,8 @@ impl Tasks<'_> {
         }
         self.board.send_replace(Some(board.clone()));
         let (given, mut errands) = tokio::join!(self.give_notice(board), self.ask_node(board));
-        let given = Vec::from_iter(given?.iter().map(encode));
-        for errand in &mut errands {
-            if let Errand::Post(posts) = errand {
-                posts.retain(|post| !(matches!(post, Post::Notice(_)) && given.contains(&encode(post))));
-            }
-        }
+        let given = given?;
+        errands.iter_mut().for_each(|errand| errand.leave_out(&given));
         Ok(errands)
     }
 

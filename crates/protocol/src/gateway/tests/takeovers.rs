@@ -578,23 +578,36 @@ fn a_node_gives_notice_only_of_a_tail_that_it_can_bring_whole() {
 #[test]
 fn a_witness_gives_notice_of_its_tail_before_a_quorum_has_ordered_anything() {
     use tidewater_rules::{Anchor, Errand, Post};
-    let announced = Board { announced: Some(Slot(2)), ..Board::default() };
-    for board in [announced, Board { orders: vec![(0, Slot(1))], ..Board::default() }] {
+    let kind = |post: &Post| match post {
+        Post::Notice(Anchor::Receipts(_)) => "notice",
+        Post::Tail { anchor: Anchor::Receipts(_), .. } => "tail",
+        _ => "other",
+    };
+    let (announced, orders) = (Some(Slot(2)), vec![(0, Slot(1))]);
+    // Each with what the node shows at once, and what its errands bring after that.
+    for (board, at_once, later) in [
+        (Board { announced, ..Board::default() }, &[][..], &["notice", "tail"][..]),
+        (Board { orders: orders.clone(), ..Board::default() }, &["notice"], &[]),
+        (Board { announced, orders, ..Board::default() }, &["notice"], &["tail"]),
+    ] {
         let mut rig = Rig::rejoining();
         let (tail, _) = rig.saved(&rig.base.chain.held().header, &[]);
         rig.base.chain.insert(&mut rig.base.ctx, tail.clone(), true);
         rig.base.ctx.recall_disk(&mut None, false, &rig.base.chain, &[tail.id()]);
         rig.base.ctx.now += 2_000 * MS;
-        rig.read(board.clone());
         let Base { ctx, .. } = &rig.base;
         let holdings = rig.base.holdings(ctx.now, &board, Some(&rig.gateway.saving.witness));
         let notices = holdings.notices(&board, ctx.schedule.chain(), &key(rig.me), ctx.schedule.epoch(Slot(1)).ok());
-        let posts = |output| if let Output::Errand(Errand::Post(posts)) = output { posts } else { Vec::new() };
-        let mut posts = Vec::from_iter(notices.into_iter().chain(rig.base.ctx.outputs().drain(..).flat_map(posts)));
-        // The driver sends a notice once, though the upload begins with it too.
-        posts.dedup_by_key(|post| tidewater_rules::encode(post));
-        assert!(matches!(posts.first(), Some(Post::Notice(Anchor::Receipts(_)))), "{posts:?}");
-        assert_eq!(posts.len(), if board.is_open() { 2 } else { 1 }, "{posts:?}");
+        rig.read(board);
+        rig.base.ctx.synced(u64::MAX);
+        let mut errands = Vec::new();
+        for output in rig.base.ctx.outputs().drain(..) {
+            let Output::Errand(mut errand) = output else { continue };
+            errand.leave_out(&notices);
+            let Errand::Post(posts) = errand else { continue };
+            errands.extend(posts.iter().map(kind));
+        }
+        assert_eq!((&Vec::from_iter(notices.iter().map(kind))[..], &errands[..]), (at_once, later));
     }
 }
 
