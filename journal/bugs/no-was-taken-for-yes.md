@@ -12,8 +12,10 @@ Both commands asked only at a terminal, each with its own code. They took any ot
 
 ## The fix
 
-One function asks for both, with or without a terminal. Only input that is closed and empty goes ahead unasked. A `--yes` option would be plainer, but would break every script that follows the manual of 0.6.0.
+One function asks for both, with or without a terminal. Only input that is closed and empty beforehand goes ahead unasked. A `--yes` option would be plainer, but would break every script that follows the manual of 0.6.0.
+
+The first fix took any end of the input for consent. A second model broke it: Ctrl-C at the question ends `ssh`, which closes the pipe, and the order was signed. The command now looks at its input before it asks.
 
 **Cost.** A script whose input stays open now waits for an answer, and needs `< /dev/null`.
 
-**Tests.** The answers in `tidewater::owners`, and the case `owner-sign-signs-though-the-answer-is-no`.
+**Tests.** The answers in `tidewater::owners`, and the cases `owner-sign-signs-though-the-answer-is-no` and `owner-sign-signs-when-the-session-is-broken-off-at-its-question`.

@@ -77,17 +77,26 @@ def seat_by_losses(
         [{id for id in names if names[id] == name} for name in set(names.values()) - {None}]
         for names in (zone, provider)
     )
-    losses = [lost for lost in zones + providers if total - len(lost) >= quorum(total)]
+    large = [
+        lost
+        for lost in providers
+        if 10 * len(lost) > 3 * total and total - len(lost) >= quorum(total)
+    ]
+    losses = [lost for lost in zones if total - len(lost) >= quorum(total)]
+    losses += [lost for lost in providers if 10 * len(lost) <= 3 * total]
     losses += [a | b for a, b in combinations(zones, 2) if 10 * len(a | b) <= 3 * total]
     others = [id for id in zone if id != leader]
     sizes, half = Counter(zone.values()), (total + 10) // 2
-    passes = [(True, 3, 3, half), (False, 3, 3, half), (False, 4, 3, half), (False, 4, 4, total)]
-    for skipped in range(10):
+    strict = (False, 3, 3, 3, half)
+    yielding = [strict, (False, 4, 3, 4, half), (False, 4, 3, 10, half), (False, 4, 4, 10, total)]
+    for skipped, passes in [(0, [(True, 3, 3, 3, half), strict]), *enumerate([yielding] * 10)]:
         witnesses: list[int] = []
-        for to_share, with_leader, without, end in passes:
+        for to_share, with_leader, without, most, end in passes:
             for id in (others[skipped:] + others[:skipped])[:end]:
                 alike = sum(zone[w] == zone[id] for w in witnesses)
                 if id in witnesses or (to_share and alike >= 10 * sizes[zone[id]] // total):
+                    continue
+                if any(id in lost and len(lost.intersection(witnesses)) >= most for lost in large):
                     continue
                 if all(
                     len(lost.intersection(witnesses)) < (with_leader if leader in lost else without)

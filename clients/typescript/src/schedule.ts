@@ -95,15 +95,17 @@ function capped(
 const wholeZone = ({ zone }: Member) => zone.split(/[@/]/)[0];
 const provider = ({ zone }: Member) => /@(.*)/s.exec(zone)?.[1];
 
-/** Each walk through the order, with the most seats of a loss that includes the leader, and of any other. */
-const LOSS_PASSES = [
-  { keepsToShare: true, withLeader: 3, withoutLeader: 3, stopsHalfway: true },
-  { keepsToShare: false, withLeader: 3, withoutLeader: 3, stopsHalfway: true },
-  { keepsToShare: false, withLeader: 4, withoutLeader: 3, stopsHalfway: true },
-  { keepsToShare: false, withLeader: 4, withoutLeader: 4, stopsHalfway: false },
+/** One walk through the order, with the most seats of a loss that includes the leader, of any other, and of a provider above 30%. */
+const STRICT = { keepsToShare: false, withLeader: 3, withoutLeader: 3, largeProvider: 3, stopsHalfway: true };
+const BY_SHARE = [{ ...STRICT, keepsToShare: true }, STRICT];
+const YIELDING = [
+  STRICT,
+  { ...STRICT, withLeader: 4, largeProvider: 4 },
+  { ...STRICT, withLeader: 4, largeProvider: 10 },
+  { ...STRICT, withLeader: 4, withoutLeader: 4, largeProvider: 10, stopsHalfway: false },
 ];
 
-/** Seats ten witnesses so that no zone, provider or two small zones have over four, and if possible three. */
+/** Seats ten witnesses so that no zone, small provider or two small zones have over four, and if possible three. */
 function seatByLosses(epoch: Epoch, order: Member[], leader: Member): Member[] | undefined {
   const [total, { seats }] = [order.length, RULES.large];
   const parts = (nameOf: (member: Member) => string | undefined) => {
@@ -113,25 +115,30 @@ function seatByLosses(epoch: Epoch, order: Member[], leader: Member): Member[] |
     return (member: Member) => byName.get(nameOf(member)) ?? new Set<Member>();
   };
   const [zoneOf, providerOf] = [parts(wholeZone), parts(provider)];
+  const isSmall = (size: number) => 10 * size <= 3 * total;
+  const isBearable = ({ size }: Set<Member>) => total - size >= quorum(epoch);
   const others = order.filter((member) => member !== leader);
-  for (let attempt = 0; attempt < seats; attempt++) {
+  for (let attempt = 0; attempt <= seats; attempt++) {
     const witnesses: Member[] = [];
     const seated = (...loss: Set<Member>[]) => witnesses.filter((one) => loss.some((part) => part.has(one))).length;
-    for (const { keepsToShare, withLeader, withoutLeader, stopsHalfway } of LOSS_PASSES) {
+    for (const { keepsToShare, withLeader, withoutLeader, largeProvider, stopsHalfway } of attempt
+      ? YIELDING
+      : BY_SHARE) {
       const isFull = (...loss: Set<Member>[]) =>
         seated(...loss) >= (loss.some((part) => part.has(leader)) ? withLeader : withoutLeader);
       for (const member of others.slice(0, stopsHalfway ? Math.floor((total + seats) / 2) : total)) {
-        const zone = zoneOf(member);
-        const isSmallPair = (other: Set<Member>) => other !== zone && 10 * (zone.size + other.size) <= 3 * total;
+        const [zone, host] = [zoneOf(member), providerOf(member)];
+        const isSmallPair = (other: Set<Member>) => other !== zone && isSmall(zone.size + other.size);
         const isRefused =
           witnesses.includes(member) ||
           (keepsToShare && seated(zone) >= Math.floor((seats * zone.size) / total)) ||
-          [zone, providerOf(member)].some((part) => total - part.size >= quorum(epoch) && isFull(part)) ||
+          (isBearable(zone) && isFull(zone)) ||
+          (isBearable(host) && (isSmall(host.size) ? isFull(host) : seated(host) >= largeProvider)) ||
           witnesses.map(zoneOf).some((other) => isSmallPair(other) && isFull(zone, other));
         if (!isRefused && witnesses.push(member) === seats) return witnesses;
       }
     }
-    others.push(...others.splice(0, 1));
+    if (attempt) others.push(...others.splice(0, 1));
   }
   return undefined;
 }

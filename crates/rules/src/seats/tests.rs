@@ -89,7 +89,7 @@ fn lopsided(seed: u64, size: usize) -> impl Iterator<Item = String> {
     })
 }
 
-/// The least share of the slots, in percent, that save after a loss of up to 30% of the set, and after a larger one that leaves a quorum.
+/// The least share of the slots, in percent, that save after a loss of up to 30% of the set, and after that of a larger zone that leaves a quorum.
 /// No loss may take the seals of a takeover.
 fn least_saving_shares(epoch: &Epoch, duties: &[Duty]) -> Result<[usize; 2], String> {
     let members = |is_in: &dyn Fn(&Member) -> bool| {
@@ -101,7 +101,7 @@ fn least_saving_shares(epoch: &Epoch, duties: &[Duty]) -> Result<[usize; 2], Str
     let is_large = |lost: &BTreeSet<_>| 10 * lost.len() > 3 * epoch.members.len();
     let pairs = zones.iter().flat_map(|one| zones.iter().map(move |other| one | other)).filter(|lost| !is_large(lost));
     let mut least = [100; 2];
-    for lost in BTreeSet::from_iter(pairs.chain(providers).chain(zones.clone())) {
+    for lost in BTreeSet::from_iter(pairs.chain(providers.filter(|lost| !is_large(lost))).chain(zones.clone())) {
         let left = |duty: &Duty| duty.witnesses.iter().filter(|id| !lost.contains(*id)).count();
         if epoch.members.len() - lost.len() < epoch.quorum() {
             continue;
@@ -123,10 +123,18 @@ fn any_set_bears_each_loss_and_keeps_slots_that_save() {
         _ => format!("{}@across", id % 4),
     };
     let random = (0..400).map(|seed| epoch(lopsided(seed, [64, 64, 20, 33, 11][seed as usize % 5]), seed, 256));
+    let of_sizes =
+        |zones: &[(&str, usize)]| epoch(zones.iter().flat_map(|(zone, size)| vec![zone.to_string(); *size]), 0, 256);
+    let beside_a_large_provider = [
+        of_sizes(&[("a", 29), ("b", 5), ("c@x", 14), ("d@x", 10), ("e@x", 6)]),
+        of_sizes(&[("a", 30), ("b", 4), ("c@x", 15), ("d@x", 15)]),
+    ];
     let mut failed_before = 0;
-    for epoch in [two_small_zones, epoch((0..64).map(across), 0, 256)].into_iter().chain(random) {
+    for epoch in
+        [two_small_zones, epoch((0..64).map(across), 0, 256)].into_iter().chain(beside_a_large_provider).chain(random)
+    {
         let bears = |version| match least_saving_shares(&epoch, &duties(version, &epoch))? {
-            [small, large] if small >= 33 && large >= 3 => Ok(()),
+            [small, large] if small >= 33 && large >= 15 => Ok(()),
             shares => Err(format!("only {shares:?} percent of the slots save")),
         };
         assert_eq!(bears(LOSS_RULES), Ok(()), "{:?}", Vec::from_iter(epoch.members.iter().map(|member| &member.zone)));

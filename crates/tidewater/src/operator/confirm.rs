@@ -3,13 +3,18 @@
 use std::io::{IsTerminal, Write, stderr, stdin};
 
 use anyhow::Result;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Whether the answer is yes. It asks without a terminal too, since a person at `ssh HOST COMMAND` has none.
-/// Only input that is closed and empty counts as a script's consent.
+///
+/// Input that is closed and empty beforehand counts as a script's consent. Input that ends later does not: that is how a
+/// session ends when its operator breaks it off.
 pub fn confirm(question: &str) -> Result<bool> {
+    let (input, mut answer) = (stdin(), String::new());
+    let is_scripted =
+        !input.is_terminal() && poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&Timespec::default()))? > 0;
     _ = write!(stderr(), "{question} Type yes: ");
-    let mut answer = String::new();
-    if stdin().read_line(&mut answer)? == 0 && !stdin().is_terminal() {
+    if input.read_line(&mut answer)? == 0 && is_scripted {
         remark!("the input is closed, so it goes ahead.");
         return Ok(true);
     }

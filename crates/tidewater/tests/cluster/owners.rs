@@ -1,6 +1,6 @@
 //! `tidewater owner`, with what can go wrong on an order's way.
 
-use std::fs;
+use std::{fs, io::Read, process::Stdio};
 
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, OrderKind, Query, Rejection, Standing};
@@ -46,6 +46,9 @@ async fn an_owner_signs_an_order_in_a_file_and_the_node_shows_it() {
     fails(dir, &draft, "exists");
     fails(dir, &submit("order"), "not signed yet");
     fails(dir, &sign("other"), owner.trim());
+    let mut session = command(dir, &sign("owner")).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    session.stderr.as_mut().unwrap().read_exact(&mut [0; "Sign it?".len()]).unwrap();
+    assert!(!session.wait().unwrap().success(), "input that ends at the question is no consent");
     for answer in ["n\n", "\n", "y", "no\nyes\n", "Yes\r\n"] {
         fs::write(dir.join("answer"), answer).unwrap();
         let status =
