@@ -130,7 +130,7 @@ impl Answers {
         Answers { recent: Arc::new(Recent::at_start()), ..Answers::default() }
     }
 
-    /// Takes `Saved`, `Signed`, `Found` and `Refused`, and ignores other outputs.
+    /// Takes `Saved`, `Signed`, `Found`, `Refused` and `NoRoom`, and ignores other outputs.
     pub fn deliver(&self, output: Output) {
         match output {
             Output::Saved { tickets, header: fragment, backing, tree } => {
@@ -148,6 +148,11 @@ impl Answers {
                     self.note_pressure();
                 }
                 self.dismiss(ticket, Reply::Refused(ticket as u32, refusal));
+            }
+            Output::NoRoom { tickets, transaction } => {
+                for ticket in tickets {
+                    self.dismiss(ticket, Reply::NoRoom(ticket as u32, transaction.clone()));
+                }
             }
             _ => {}
         }
@@ -180,8 +185,7 @@ impl Answers {
     /// do not circle while the whole chain stands still.
     pub fn event(&self, event: &Event) {
         if matches!(event, Event::CutOff) {
-            let sinks = Vec::from_iter(self.routes.lock().unwrap().by_session.values().map(|route| route.sink.clone()));
-            sinks.iter().for_each(|sink| sink.post(Reply::CutOff, false));
+            self.end_waits();
         }
         if !matches!(event, Event::Stage { .. }) {
             let History { events, lost_turn, .. } = &mut *self.history.lock().unwrap();
@@ -192,6 +196,18 @@ impl Answers {
             events.drain(..events.len().saturating_sub(MAX_EVENTS - 1));
             events.push_back((unix_ms, event.clone()));
         }
+    }
+
+    /// The protocol has forgotten all submissions, as in a restart. So their waits end, and the gateway again does not know what
+    /// it has answered.
+    pub fn start_anew(&self) {
+        self.recent.gap.reopen();
+        self.end_waits();
+    }
+
+    fn end_waits(&self) {
+        let sinks = Vec::from_iter(self.routes.lock().unwrap().by_session.values().map(|route| route.sink.clone()));
+        sinks.iter().for_each(|sink| sink.post(Reply::CutOff, false));
     }
 
     /// Keeps a proof for the status and for `tw_offences`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_client::wire::{Margin, PeerStatus, Registration};
 use tidewater_protocol::{Client, Status, Submission};
 use tidewater_rules::{
-    ArmVote, Block, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
+    ArmVote, Block, Offence, Predecessor, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
 };
 use tidewater_runtime::Source;
 use tidewater_store::Log;
@@ -30,6 +30,8 @@ pub trait Backend: Send + Sync + 'static {
     fn screen(&self, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
     /// See [`tidewater_protocol::Machine::knows`].
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool>;
+    /// See [`tidewater_protocol::Machine::holds`].
+    fn holds(&self, name: Predecessor) -> bool;
     fn status(&self) -> Status;
     fn schedule(&self) -> Schedule;
     /// The epoch of `slot`, if the node holds it. Clients need it even while the ledger is down.

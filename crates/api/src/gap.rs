@@ -8,27 +8,39 @@ use std::{
 
 use tidewater_protocol::Status;
 use tidewater_rules::{SLOT_MS, Slot, VALIDITY_SLOTS};
+use tokio::sync::Notify;
 
 use crate::Backend;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub(crate) struct Gap(AtomicBool);
+pub(crate) struct Gap {
+    /// A follower gives no answers.
+    is_of_gateway: bool,
+    is_open: AtomicBool,
+    reopened: Notify,
+}
 
 impl Gap {
     pub fn at_start() -> Gap {
-        Gap(true.into())
+        Gap { is_of_gateway: true, is_open: true.into(), reopened: Notify::new() }
+    }
+
+    /// After a skip ahead.
+    pub fn reopen(&self) {
+        self.is_open.store(self.is_of_gateway, SeqCst);
+        self.reopened.notify_one();
     }
 
     pub fn is_open(&self) -> bool {
-        self.0.load(SeqCst)
+        self.is_open.load(SeqCst)
     }
 
     /// The same, by the node's present state. The protocol's own thread must not ask for that.
     pub fn is_still_open(&self, node: &dyn Backend) -> bool {
         if self.is_open() && node.status().ready {
-            self.0.store(false, SeqCst);
+            self.is_open.store(false, SeqCst);
         }
         self.is_open()
     }
@@ -37,13 +49,22 @@ impl Gap {
     /// the gateway has followed the log for as long as a transaction is valid. The wall clock has no say, since it is often
     /// wrong after a boot.
     pub async fn watch(&self, node: &dyn Backend) {
+        loop {
+            self.close_in_time(node).await;
+            self.reopened.notified().await;
+        }
+    }
+
+    async fn close_in_time(&self, node: &dyn Backend) {
         let (started, final_slot) = (Instant::now(), || node.log().checkpoint().header.slot);
         let mut followed = Followed { final_slot: final_slot(), ..Followed::default() };
-        while self.is_still_open(node) && followed.slots < VALIDITY_SLOTS {
+        while self.is_still_open(node) {
             tokio::time::sleep(LOOK_EVERY).await;
             followed.look(started.elapsed(), final_slot(), &node.status());
+            if followed.slots >= VALIDITY_SLOTS {
+                self.is_open.store(false, SeqCst);
+            }
         }
-        self.0.store(false, SeqCst);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_client::wire::{At, Cause, Finding, OutcomeOf, Progress, RpcError, Stage};
-use tidewater_rules::{Certificate, Hash, Header, Level, Promise, Refusal, Slot, first_valid_slot};
+use tidewater_rules::{Certificate, Hash, Header, Level, Predecessor, Promise, Refusal, Slot, first_valid_slot};
 
 use crate::{
     listener::Peer,
@@ -112,9 +112,10 @@ impl Peer {
     pub async fn outcome(&self, OutcomeOf { id, expiry }: OutcomeOf) -> Result<Progress, RpcError> {
         let recent = self.answers.recent.clone();
         let submission = self.blocking(move |_| recent.submission(&id)).await;
+        // Asked before the search, which finds one that is saved meanwhile.
+        let is_held = submission.expiry.is_some_and(|expiry| self.backend.holds(Predecessor { id, expiry }));
         let Search { checkpoint, found } = self.search(id).await?;
         let mut stages = submission.stages;
-        let is_waiting = stages.last().is_some_and(|last| last.stage < Stage::Saved);
         let finding = match found {
             Ok(promise) => {
                 if let Some(saved) = stages.last().filter(|last| last.stage == Stage::Saved) {
@@ -124,7 +125,7 @@ impl Peer {
             }
             Err(miss) => match miss.rule_out(submission.expiry.or(expiry), &checkpoint) {
                 Ok(()) => Finding::NeverOrdered,
-                Err(Doubt::NotExpired { .. }) if is_waiting => Finding::Pending,
+                Err(Doubt::NotExpired { .. }) if is_held => Finding::Pending,
                 Err(doubt) => Finding::Unknown { why: doubt.to_string() },
             },
         };
@@ -140,7 +141,7 @@ impl Peer {
     /// The answer to a submission that came after its expiry. The protocol forgets an id by then, so only the log can
     /// say whether it was ordered in time. It is refused as expired only if it certainly was not.
     pub async fn find_expired(&self, id: Hash, expiry: Slot) -> Result<Promise, RpcError> {
-        self.quota.admit_read(HEAVY_CALL_BYTES).map_err(|_| unknown("this client is over its read limit"))?;
+        self.quota.await_read(HEAVY_CALL_BYTES).await;
         let Search { checkpoint, found } = self.search(id).await.map_err(|_| unknown("the evidence is not at hand"))?;
         found.map_err(|miss| match miss.rule_out(Some(expiry), &checkpoint) {
             Ok(()) => Refusal::Expired.into(),

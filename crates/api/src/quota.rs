@@ -28,7 +28,7 @@ pub(crate) use self::{
 };
 use self::{
     pages::Unread,
-    rate::Rate,
+    rate::{BURST, Rate},
     turns::{Places, SharedReads, Turn},
     usage::{FURTHER_PAGES, HEAVY, LARGE, PRESSED, UNPRESSED, Usage, WHOLE},
 };
@@ -66,6 +66,7 @@ pub(crate) struct Quota {
     pub refusals: Rate,
     submitted_bytes: Rate,
     pub reads: Rate,
+    awaited_reads: tokio::sync::Mutex<()>,
     /// What it reads counts against this too, which it shares with the other clients of its kind.
     shared_reads: Arc<SharedReads>,
     /// Its places in the queue for the reading threads. With one each, clients take turns.
@@ -187,6 +188,16 @@ impl Quota {
 
     pub fn admit_read(&self, bytes: u64) -> Result<(), RpcError> {
         self.reads.admit(bytes, 0, "client_read_bytes_per_s")
+    }
+
+    /// For a read that a submission needs, which has its own timeout. Such reads wait in line, and leave half of the burst to
+    /// the client's other calls.
+    pub async fn await_read(&self, bytes: u64) {
+        let _turn = self.awaited_reads.lock().await;
+        if let Some(delay) = self.reads.delay_beyond(BURST / 2) {
+            tokio::time::sleep(delay).await;
+        }
+        self.reads.spend(bytes);
     }
 
     /// For what a reader needs to check or finish a page. Were that refused for the page's own cost, it would never get on.

@@ -487,7 +487,7 @@ impl State {
                 self.finish(number);
                 self.postpone(Offer { tag, transaction, sweeps });
             }
-            Reply::CutOff if self.pending.is_empty() => {}
+            Reply::CutOff if self.pending.is_empty() && self.postponed.is_empty() => {}
             // Clients take a stream's `unknown` as a reason to stop sending and search the log. A lost connection sends them on.
             Reply::NotCaughtUp | Reply::CutOff => self.flow = Flow::Broken(ErrorKind::ConnectionAborted),
             Reply::NotAdmitted(number, reason) => {

@@ -178,33 +178,57 @@ fn try_another(why: &str) -> RpcError {
 impl Waiting {
     /// The promise as JSON.
     pub async fn finish(mut self, peer: &Peer) -> Result<Vec<u8>, RpcError> {
-        let promise = timeout_at(Instant::now() + self.wait, self.promise(peer)).await;
-        let promise = promise.map_err(|_| unknown("the wait has timed out"))??;
+        let Waiting { replies, transaction, level, wait, .. } = &mut self;
+        let promise = timeout_at(Instant::now() + *wait, async {
+            let reply = replies.recv().await;
+            tokio::select! {
+                biased;
+                promise = peer.promise_from(reply, transaction, *level) => promise,
+                () = await_cut(replies) => Err(cut_off()),
+            }
+        });
+        let promise = promise.await.map_err(|_| unknown("the wait has timed out"))??;
         Ok(to_json(&promise))
     }
+}
 
-    async fn promise(&mut self, peer: &Peer) -> Result<Promise, RpcError> {
-        let id = self.transaction.id();
-        let promise = match self.replies.recv().await {
+async fn await_cut(replies: &mut mpsc::UnboundedReceiver<Reply>) {
+    while !matches!(replies.recv().await, Some(Reply::CutOff) | None) {}
+}
+
+fn cut_off() -> RpcError {
+    try_another("is cut off from the chain")
+}
+
+impl Peer {
+    /// Goes from the protocol's reply to a promise of `level`.
+    async fn promise_from(
+        &self,
+        reply: Option<Reply>,
+        transaction: &Transaction,
+        level: Level,
+    ) -> Result<Promise, RpcError> {
+        let id = transaction.id();
+        let promise = match reply {
             Some(Reply::Placed(placement, offsets)) => placement.promise(id, offsets[0].1),
-            Some(Reply::Found(_, index)) => Box::pin(peer.find_repeat(id, index)).await?,
+            Some(Reply::Found(_, index)) => Box::pin(self.find_repeat(id, index)).await?,
             Some(Reply::Refused(_, Refusal::Expired)) => {
-                Box::pin(peer.find_expired(id, self.transaction.fields().last_slot())).await?
+                Box::pin(self.find_expired(id, transaction.fields().last_slot())).await?
             }
             Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
             Some(Reply::NotAdmitted(_, reason)) => return Err(RpcError::not_admitted(&reason)),
             Some(Reply::NoRoom(..)) => return Err(unknown("the gateway has no room for this repeat")),
             Some(Reply::NotCaughtUp) => return Err(not_caught_up()),
-            Some(Reply::CutOff) => return Err(try_another("is cut off from the chain")),
+            Some(Reply::CutOff) => return Err(cut_off()),
             None => return Err(unknown("the node is stopping")),
         };
-        if promise.level() >= self.level {
+        if promise.level() >= level {
             return Ok(promise);
         }
-        let at = At { index: promise.index, level: self.level, timeout_ms: MAX_WAIT_MS };
-        let mut winner = Box::pin(peer.await_promise(at)).await;
+        let at = At { index: promise.index, level, timeout_ms: MAX_WAIT_MS };
+        let mut winner = Box::pin(self.await_promise(at)).await;
         if matches!(&winner, Ok(Some(winner)) if !fits_a_claim(winner)) {
-            winner = Box::pin(peer.await_promise(At { level: Level::Settled, ..at })).await;
+            winner = Box::pin(self.await_promise(At { level: Level::Settled, ..at })).await;
         }
         match winner {
             Ok(Some(winner)) if winner.id == id => Ok(winner),

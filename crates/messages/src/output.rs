@@ -11,7 +11,8 @@ use tidewater_safety::{Dropped, Effect};
 
 use crate::{Event, Message};
 
-/// Names one submission. The driver chooses it.
+/// Names one submission. The driver chooses it. Each ends in exactly one [`Output::Saved`], [`Output::Found`], [`Output::Refused`]
+/// or [`Output::NoRoom`].
 pub type Ticket = u64;
 
 /// How hard the network should try.
@@ -90,6 +91,11 @@ pub enum Output {
     Refused {
         ticket: Ticket,
         refusal: Refusal,
+    },
+    /// These repeats were not taken. That is no refusal, since the gateway holds the transaction from another submission or an appeal.
+    NoRoom {
+        tickets: Vec<Ticket>,
+        transaction: Transaction,
     },
     /// Comes before each [`Output::Saved`] and [`Output::Signed`], so that the gateway can claim if those promises lose.
     Promised(Promised),

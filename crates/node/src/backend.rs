@@ -10,7 +10,9 @@ use tidewater_api::{Backend, Ledger};
 use tidewater_client::wire::{Margin, PeerStatus, Registration};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_protocol::{Client, LedgerWord, Message, Status, Submission};
-use tidewater_rules::{ArmVote, Block, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_rules::{
+    ArmVote, Block, Offence, Predecessor, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
+};
 use tidewater_runtime::Source;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
@@ -98,6 +100,10 @@ impl Backend for NodeBackend {
 
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
         self.core.shared.protocol.inspect(|driver| driver.machine().knows(transactions)).unwrap_or_default()
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.core.shared.protocol.inspect(|driver| driver.machine().holds(name)).unwrap_or_default()
     }
 
     fn status(&self) -> Status {

@@ -202,6 +202,7 @@ impl Driver {
         self.machine = self.builder.build(&self.shared, Recovered { notes: self.notes.clone(), ..recovered });
         self.lasting.inputs().for_each(|input| self.machine.handle(self.shared.clocks.now(), input));
         self.sync_base = self.last_sync + 1;
+        self.outlets.audience.start_anew();
         Ok(())
     }
 
@@ -286,6 +287,7 @@ impl Driver {
             | Output::Signed { .. }
             | Output::Found { .. }
             | Output::Refused { .. }
+            | Output::NoRoom { .. }
             | Output::Promised(_)
             | Output::Errand(_)
             | Output::Total(_)

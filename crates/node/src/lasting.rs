@@ -43,8 +43,8 @@ mod tests {
     use tidewater_net::{Entropy, UdpSocket};
     use tidewater_protocol::{Client, Event, LedgerWord, Machine, Moment, Now, Output, Span, Status, UnreadyReason};
     use tidewater_rules::{
-        ArmVote, Certificate, GatewayId, Genesis, Member, Offence, Record, Refusal, Replica, Schedule, SecretKey,
-        SignedEpoch, Slot, Transaction,
+        ArmVote, Certificate, GatewayId, Genesis, Member, Offence, Predecessor, Record, Refusal, Replica, Schedule,
+        SecretKey, SignedEpoch, Slot, Transaction,
     };
     use tidewater_runtime::Runtime;
     use tidewater_settle::Update;
@@ -81,7 +81,9 @@ mod tests {
         fn knows(&self, _: &[Transaction]) -> Vec<bool> {
             Vec::new()
         }
-
+        fn holds(&self, _: Predecessor) -> bool {
+            false
+        }
         fn gather_period(&self) -> Span {
             Span::ZERO
         }
@@ -92,7 +94,8 @@ mod tests {
         }
     }
 
-    struct Nobody;
+    /// Passes on events.
+    struct Nobody(mpsc::Sender<(Slot, String)>);
 
     impl Audience for Nobody {
         fn deliver(&self, _: Output) {}
@@ -100,7 +103,9 @@ mod tests {
             false
         }
         fn gather_for(&self, _: u64) {}
-        fn event(&self, _: &Event) {}
+        fn event(&self, event: &Event) {
+            _ = self.0.send((Slot::MAX, format!("{event:?}")));
+        }
         fn offence(&self, _: Arc<Offence>) {}
         fn signed_epoch(&self, _: Slot) -> Option<Arc<SignedEpoch>> {
             None
@@ -140,7 +145,7 @@ mod tests {
             log: Box::new(log),
             recovered,
             recent_ids: Default::default(),
-            audience: Box::new(Nobody),
+            audience: Box::new(Nobody(tell.clone())),
             machine: Box::new(move |node, _, _| {
                 Box::new(Listener(
                     node.status(Now { at: Moment::START, unix_ms: 0 }).slot,
@@ -181,6 +186,19 @@ mod tests {
         assert!(!was_taken_early, "the protocol went on past the limit");
         assert!(told.iter().any(|(_, input)| input == "Backlog(12345)"));
         core.stop();
+    }
+
+    #[test]
+    fn a_skip_ahead_ends_the_waits_of_the_clients() {
+        let dir = tempfile::tempdir().unwrap();
+        let (core, told) = start(dir.path(), Options::default(), Arc::new(OsDisk), 0);
+        let mut checkpoint = Certificate::genesis(core.shared.schedule().chain());
+        checkpoint.header.header.slot = Slot(100);
+        core.hear_ledger(Update::StartFrom(Arc::new(checkpoint)));
+        core.shared.give(Input::Backlog(12_345));
+        let are_told = told.iter().take_while(|(_, said)| said != "Backlog(12345)").any(|(_, said)| said == "CutOff");
+        core.stop();
+        assert!(are_told);
     }
 
     #[test]

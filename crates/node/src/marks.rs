@@ -13,7 +13,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use tidewater_protocol::{Client, Input, LedgerWord, Machine, Now, Output, Span, Status, Ticket};
-use tidewater_rules::{ArmVote, GatewayId, Position, PublicKey, Record, Refusal, Schedule, Slot, Transaction};
+use tidewater_rules::{
+    ArmVote, GatewayId, Position, Predecessor, PublicKey, Record, Refusal, Schedule, Slot, Transaction,
+};
 
 use crate::WrapMachine;
 
@@ -151,6 +153,7 @@ impl Marker {
                 }
             }
             Output::Found { ticket, .. } | Output::Refused { ticket, .. } => _ = self.submitted_us.remove(ticket),
+            Output::NoRoom { tickets, .. } => tickets.iter().for_each(|ticket| _ = self.submitted_us.remove(ticket)),
             _ => {}
         }
     }
@@ -198,6 +201,10 @@ impl Machine for Marked {
 
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
         self.inner.knows(transactions)
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.inner.holds(name)
     }
 
     fn gather_period(&self) -> Span {

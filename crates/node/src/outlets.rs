@@ -57,6 +57,11 @@ pub trait Audience: Send {
         u64::MAX
     }
 
+    /// A new machine has taken over after a skip ahead. It knows of no earlier submission, and will answer none.
+    fn start_anew(&self) {
+        self.event(&Event::CutOff);
+    }
+
     fn deliver(&self, answer: Output);
     fn wants_signed(&self) -> bool;
     fn gather_for(&self, micros: u64);
@@ -130,9 +135,13 @@ impl Audience for ApiAndLedger {
         self.settler.notes_written()
     }
 
+    fn start_anew(&self) {
+        self.answers.start_anew();
+    }
+
     fn deliver(&self, answer: Output) {
         match answer {
-            Output::Refused { .. } => self.answers.deliver(answer),
+            Output::Refused { .. } | Output::NoRoom { .. } => self.answers.deliver(answer),
             Output::Total(total) => self.settler.keep_total(total),
             Output::Errand(errand) => self.settler.run_errand(errand),
             _ => self.answered.push(answer),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    ArmVote, ArmedSlots, Board, Fragment, FragmentId, GatewayId, Generations, PublicKey, Refusal, Schedule, SecretKey,
-    Segment, SignedBlock, Slot, Transaction,
+    ArmVote, ArmedSlots, Board, Fragment, FragmentId, GatewayId, Generations, Predecessor, PublicKey, Refusal,
+    Schedule, SecretKey, Segment, SignedBlock, Slot, Transaction,
 };
 
 use crate::{Checked, Client, Moment, NetEstimate, Output, Placed, Span, Submission};
@@ -154,8 +154,10 @@ pub trait Machine: Send {
     /// Refuses, by their places, those of one client's transactions that cannot be taken now whatever their signatures.
     /// The others must still be checked and submitted, and may be refused then.
     fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
-    /// For each, whether it is in flight or the log decides it, so that submitting it adds nothing to the log.
+    /// For each, whether it waits here or the log decides it, so that submitting it adds nothing to the log.
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool>;
+    /// Whether this gateway has taken the transaction with this id and expiry, and still sees to it that it is saved.
+    fn holds(&self, name: Predecessor) -> bool;
     /// The least time between two forwardings. Submitting more often than that gains nothing.
     fn gather_period(&self) -> Span;
     /// The votes that armed `slot`, if the node held its opening and the final log has since passed that over.

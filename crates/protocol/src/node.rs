@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Fragment, FragmentId, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule, Slot, Transaction,
+    ArmVote, Fragment, FragmentId, GatewayId, Hash, Predecessor, PublicKey, Record, Recovered, Refusal, Schedule, Slot,
+    Transaction,
 };
 use tidewater_safety::Chain;
 use tidewater_saving::BEHIND;
@@ -290,6 +291,10 @@ impl Machine for Node {
             self.gateway.as_ref().is_some_and(|gateway| gateway.saving.knows(&self.base.chain, transaction))
         };
         transactions.iter().map(knows).collect()
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.gateway.as_ref().is_some_and(|gateway| gateway.saving.holds(name))
     }
 
     fn gather_period(&self) -> Span {

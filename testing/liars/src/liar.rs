@@ -4,7 +4,7 @@ use fastrand::Rng;
 use tidewater_protocol::{
     Client, Config, Input, LedgerWord, Machine, Message, Moment, Node, Now, Output, PooledBatch, Span, Status, check,
 };
-use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
+use tidewater_rules::{ArmVote, GatewayId, Offence, Predecessor, PublicKey, Refusal, Schedule, Slot, Transaction};
 
 use crate::{
     Deed, Lie, appeals::FalseAppeals, hub::Hub, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance,
@@ -181,6 +181,10 @@ impl Machine for Liar {
 
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
         self.node.knows(transactions)
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.node.holds(name)
     }
 
     fn gather_period(&self) -> Span {

@@ -38,6 +38,7 @@ mod statements;
 mod streams;
 mod successors;
 mod tape;
+mod tickets;
 mod world;
 
 use std::collections::BTreeMap;

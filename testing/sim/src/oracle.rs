@@ -18,6 +18,8 @@ pub enum Answer {
     /// At this index.
     Saved(u64),
     Refused(Refusal),
+    /// It was a repeat, for which the gateway had no room.
+    Unknown,
 }
 
 pub struct Submission {

@@ -8,7 +8,9 @@ use std::{
 use tidewater_client::wire::{Cause, RpcError};
 use tidewater_time::{Moment, RateLimiter};
 
-/// A rate with one second of burst. Spending may overdraw it, since a read's size is known only afterwards.
+pub(super) const BURST: Duration = Duration::from_secs(1);
+
+/// A rate with a [`BURST`]. Spending may overdraw it, since a read's size is known only afterwards.
 pub(crate) struct Rate {
     per_s: Option<u64>,
     made_at: Instant,
@@ -36,8 +38,12 @@ impl Rate {
 
     /// How long the client must wait, if it has overdrawn.
     pub fn delay(&self) -> Option<Duration> {
+        self.delay_beyond(BURST)
+    }
+
+    pub(super) fn delay_beyond(&self, burst: Duration) -> Option<Duration> {
         self.per_s?;
-        self.debt().checked_sub(Duration::from_secs(1))
+        self.debt().checked_sub(burst)
     }
 
     /// Spends `amount` unless it is overdrawn by more than `credit`. `setting` names it in the error.

@@ -35,6 +35,8 @@ pub struct StandIn {
     log: Log,
     pub answers: Answers,
     pub conduct: Mutex<Conduct>,
+    /// What it has taken while it was [ignoring](Conduct::Ignoring) submissions.
+    pub held: Mutex<Vec<Submission>>,
     /// What its clock shows, if not the time.
     pub clock_ms: Mutex<Option<u64>>,
 }
@@ -84,7 +86,7 @@ impl Backend for StandIn {
         let conduct = self.conduct.lock().unwrap();
         match *conduct {
             Conduct::Honest => self.order(submitted),
-            Conduct::Ignoring => {}
+            Conduct::Ignoring => self.held.lock().unwrap().extend(submitted),
             Conduct::Refusing(Refusal::Overloaded) => return Err(Refusal::Overloaded),
             Conduct::Refusing(refusal) => {
                 submitted
@@ -124,6 +126,10 @@ impl Backend for StandIn {
 
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
         transactions.iter().map(|transaction| self.log.find(&transaction.id()).unwrap().is_some()).collect()
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.held.lock().unwrap().iter().any(|held| name == (&held.transaction).into())
     }
 
     fn status(&self) -> Status {
@@ -214,7 +220,14 @@ impl Node {
         clock_ms: Option<u64>,
     ) -> Node {
         let (conduct, clock_ms) = (Mutex::new(conduct), Mutex::new(clock_ms));
-        let backend = Arc::new(StandIn { world: world.clone(), log, answers: answers.clone(), conduct, clock_ms });
+        let backend = Arc::new(StandIn {
+            world: world.clone(),
+            log,
+            answers: answers.clone(),
+            conduct,
+            held: Mutex::default(),
+            clock_ms,
+        });
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let listener = (runtime.enter(), tidewater_api::bind(own_address()).unwrap()).1;
         let url = format!("http://{}", listener.local_addr().unwrap());

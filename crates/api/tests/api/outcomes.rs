@@ -9,6 +9,7 @@ use tidewater_client::{
     Client, Error, Outcome, Rpc, stream,
     wire::{Cause, Finding, Hex, OutcomeOf, Progress, Stage, Submit},
 };
+use tidewater_protocol::{Event, Output, Submission};
 use tidewater_rules::{Level, Promise, Record, Refusal, Slot, Transaction};
 use tidewater_store::Writer;
 
@@ -196,7 +197,7 @@ async fn a_gateway_that_is_cut_off_ends_each_wait_with_no_verdict() {
     // Only the waits that have begun are ended, and the test cannot see when these have.
     let cut_off = async {
         loop {
-            node.backend.answers.event(&tidewater_protocol::Event::CutOff);
+            node.backend.answers.event(&Event::CutOff);
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };
@@ -355,6 +356,101 @@ async fn a_gateway_shows_the_stage_of_what_it_has_taken_and_when_each_was_reache
     assert_eq!(stages(&settled), [Stage::Received, Stage::Signed, Stage::Saved, Stage::Final, Stage::Settled]);
     assert!(settled.stages.is_sorted_by_key(|time| time.unix_us));
     assert_eq!(settled.stages[0], pending.stages[0], "the wait counts from the first submission");
+}
+
+/// Waits until the node has taken a submission.
+async fn taken(node: &Node) -> Submission {
+    loop {
+        if let Some(submission) = node.backend.held.lock().unwrap().pop() {
+            return submission;
+        }
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_is_pending_only_while_the_gateway_holds_it() {
+    let world = World::new();
+    let (node, sent) = (Node::start(&world).acting(Conduct::Ignoring), payment(&world, 1, Slot(30)));
+    offer(&node.rpc(), &sent, 20).await.unwrap_err();
+    assert_eq!(progress(&node.rpc(), &sent).await.finding, Finding::Pending);
+    taken(&node).await;
+    assert!(matches!(progress(&node.rpc(), &sent).await.finding, Finding::Unknown { .. }));
+}
+
+#[tokio::test]
+async fn a_repeat_that_the_protocol_has_no_room_for_ends_a_call_and_waits_on_a_stream() {
+    let world = World::new();
+    let (node, sent) = (Node::start(&world).acting(Conduct::Ignoring), payment(&world, 1, Slot(30)));
+    let turn_away = async |then| {
+        let Submission { ticket, transaction, .. } = taken(&node).await;
+        node.set_conduct(then);
+        node.backend.answers.deliver(Output::NoRoom { tickets: vec![ticket], transaction });
+    };
+    let rpc = node.rpc();
+    let (answer, ()) = tokio::join!(offer(&rpc, &sent, 20_000), turn_away(Conduct::Ignoring));
+    assert!(matches!(&answer, Err(Error::Rpc(error)) if error.message.contains("no room")), "{answer:?}");
+    let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
+    sender.push(7, sent.bytes());
+    sender.flush().await.unwrap();
+    turn_away(Conduct::Honest).await;
+    assert!(matches!(answers.next().await.unwrap(), Some(stream::Answer::Placed(_))));
+}
+
+#[tokio::test]
+async fn a_cut_ends_the_wait_of_a_saved_transaction_for_a_higher_level() {
+    let world = World::new();
+    let node = Node::start(&world);
+    for (nonce, wait) in [(0, Level::Final), (1, Level::Settled)] {
+        let transaction = Hex(payment(&world, nonce, Slot(30)).bytes().clone());
+        let rpc = node.rpc();
+        let call = rpc.call::<Promise>("tw_submit", Submit { transaction, wait, timeout_ms: Some(20_000) });
+        let cut_off = async {
+            node.log().watch().wait_for(|lengths| lengths.entries.saved > nonce).await.unwrap();
+            // The stand-in answers while it holds this lock.
+            node.set_conduct(Conduct::Honest);
+            node.backend.answers.event(&Event::CutOff);
+        };
+        let (Err(Error::Rpc(error)), ()) = tokio::join!(call, cut_off) else { panic!("it has a verdict") };
+        assert!(error.message.contains("cut off"), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_skip_ahead_ends_each_wait_and_the_gateway_refuses_nothing_until_it_is_ready_again() {
+    let world = World::new();
+    let (node, sent) = (Node::restarted(&world, world.log.clone(), None), payment(&world, 1, Slot(30)));
+    let rpc = node.rpc();
+    node.set_conduct(Conduct::Honest);
+    assert_eq!(rpc.call::<Option<Promise>>("tw_lookup", [sent.id()]).await.unwrap(), None);
+    node.set_conduct(Conduct::Ignoring);
+    let skip = async {
+        taken(&node).await;
+        node.set_conduct(Conduct::Refusing(Refusal::Unavailable));
+        node.backend.answers.start_anew();
+    };
+    let (waited, ()) = tokio::join!(offer(&rpc, &sent, 20_000), skip);
+    for answer in [waited, offer(&rpc, &sent, 20_000).await] {
+        let Err(Error::Rpc(error)) = answer else { panic!("it claims to know: {answer:?}") };
+        assert_eq!((error.cause(), error.data.retry_after_ms), (Cause::Unknown, Some(250)));
+    }
+}
+
+#[tokio::test]
+async fn stored_payments_that_are_sent_again_past_the_read_limit_get_their_positions() {
+    let world = World::new();
+    let stored = Vec::from_iter((0..100).map(|nonce| payment(&world, nonce, Slot(1))));
+    run_to(&world, Slot(3), |slot| if slot == Slot(1) { stored.clone() } else { Vec::new() });
+    // Its burst is 64 searches.
+    let limits = Limits { client_read_bytes_per_s: 4 << 20, ..Limits::default() };
+    let node = Node::with(&world, world.log.clone(), limits).acting(EXPIRED);
+    let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
+    (0..).zip(&stored).for_each(|(tag, payment)| sender.push(tag, payment.bytes()));
+    sender.flush().await.unwrap();
+    for _ in &stored {
+        let answer = answers.next().await.unwrap();
+        assert!(matches!(answer, Some(stream::Answer::Placed(_))), "{answer:?}");
+    }
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ mod holding;
 use std::sync::Arc;
 
 use tidewater_fees::{Pledge, fees_of};
-use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLOTS};
+use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Predecessor, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
 use super::fair_queue::{Service, Usage, Windows};
 use crate::{BEHIND, Client, Context, Placed, Saving, Scope, Submission, View};
@@ -39,11 +39,13 @@ impl Saving {
         self.release_held(scope);
         let (conditions, nothing) = (self.conditions(scope), Usage::default());
         for submission in submissions {
-            let Submission { ticket, client, ref transaction, .. } = submission;
+            let Submission { client, ref transaction, .. } = submission;
             if self.outbox.holds(&transaction.id()) {
-                // It would pay for one that came with an appeal. If it cannot, it says nothing, since a refusal would be untrue.
+                // One that came with an appeal becomes this gateway's own, so it has to pay for it.
                 if !self.outbox.has_adopted(&transaction.id()) || scope.ctx.affords(&submission) {
                     self.outbox.join_or_push(scope.ctx, submission);
+                } else {
+                    self.turn_away(scope, submission, Refusal::AllowanceSpent);
                 }
                 continue;
             }
@@ -51,9 +53,29 @@ impl Saving {
             match self.judge(scope, &conditions, client, transaction, (!hurries).then_some(&nothing)) {
                 Verdict::Take => self.take(scope, submission, hurries),
                 Verdict::Found(index) => self.answer_found(scope, submission, index),
-                Verdict::Refuse(refusal) => scope.ctx.outputs().push(Output::Refused { ticket, refusal }),
+                Verdict::Refuse(refusal) => self.turn_away(scope, submission, refusal),
             }
         }
+    }
+
+    /// Answers a submission that is not taken. A repeat of what may still be ordered from here is not refused.
+    fn turn_away(&self, scope: &mut Scope, Submission { ticket, transaction, .. }: Submission, refusal: Refusal) {
+        let is_held = self.outbox.holds(&transaction.id()) || self.has_in_line((&transaction).into());
+        scope.ctx.outputs().push(if is_held && refusal != Refusal::Expired {
+            Output::NoRoom { tickets: vec![ticket], transaction }
+        } else {
+            Output::Refused { ticket, refusal }
+        });
+    }
+
+    /// Whether a submission of this transaction waits for its predecessor or for send window.
+    fn has_in_line(&self, name: Predecessor) -> bool {
+        self.outbox.clients.holds(name) || self.successors.holds(name)
+    }
+
+    /// Whether it is working to have this transaction saved, or has seen it saved and the final log has yet to follow.
+    pub fn holds(&self, name: Predecessor) -> bool {
+        self.outbox.answers_for(name) || self.has_in_line(name)
     }
 
     /// Gives a held submission back, unless its transaction is in flight already or the log decides it.
@@ -130,6 +152,7 @@ impl Saving {
             }
             match self.judge(scope, &conditions, client, transaction, Some(&ahead)) {
                 Verdict::Take => ahead.add(transaction),
+                Verdict::Refuse(_) if self.has_in_line(transaction.into()) => {}
                 Verdict::Refuse(refusal) if refusal.retry_after_ms().is_some() => refused.push((place, refusal)),
                 Verdict::Found(_) | Verdict::Refuse(_) => {}
             }
@@ -137,9 +160,11 @@ impl Saving {
         refused
     }
 
-    /// Whether it is in flight or the log decides it, so that submitting it adds nothing to the log.
+    /// Whether it waits here or the log decides it, so that submitting it adds nothing to the log.
     pub fn knows(&self, chain: &Chain, transaction: &Transaction) -> bool {
-        self.outbox.holds(&transaction.id()) || !matches!(self.judge_by_log(chain, transaction), Verdict::Take)
+        self.outbox.holds(&transaction.id())
+            || self.has_in_line(transaction.into())
+            || !matches!(self.judge_by_log(chain, transaction), Verdict::Take)
     }
 
     /// Why no new transaction is taken now.

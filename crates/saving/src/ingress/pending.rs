@@ -216,7 +216,7 @@ impl Outbox {
             let adopted =
                 self.waiting.iter().filter(|(_, offset)| self.queue[(**offset - self.front) as usize].is_adopted());
             for id in adopted.map(|(id, _)| *id).collect::<Vec<Hash>>() {
-                self.resolve(&id, State::Done).for_each(drop);
+                self.drop_adopted(&id);
             }
         }
         self.skip_what_no_leader_needs();
@@ -242,17 +242,22 @@ impl Outbox {
         self.waiting.contains_key(id)
     }
 
+    /// Whether one of its own clients' transactions is waiting, or was saved from here and is not final.
+    pub fn answers_for(&self, name: Predecessor) -> bool {
+        self.own_item(name).is_some() || self.placed.contains_key(&name.id)
+    }
+
     /// The index of a transaction that was saved from here, which the log may still lack.
     pub fn placed_at(&self, id: &Hash) -> Option<u64> {
         self.placed.get(id).map(|(_, index, _)| *index)
     }
 
     /// Adds a ticket to a transaction that is waiting already.
-    pub fn join(&mut self, ticket: Ticket, id: &Hash) -> bool {
+    fn join(&mut self, ctx: &mut Context, ticket: Ticket, id: &Hash) -> bool {
         let Some(offset) = self.waiting.get(id).copied() else { return false };
         if self.item(offset).is_adopted() {
             // The submission takes its place, at the end of the queue.
-            self.resolve(id, State::Done).for_each(drop);
+            self.drop_adopted(id);
             return false;
         }
         if let State::Waiting { repeats, .. } = &mut self.item(offset).state {
@@ -260,19 +265,19 @@ impl Outbox {
             self.further_repeats += usize::from(repeats.len() > SURE_REPEATS);
         }
         if self.further_repeats > MAX_FURTHER_REPEATS {
-            self.forget_older_repeats();
+            self.dismiss_older_repeats(ctx);
         }
         true
     }
 
-    /// They get no answer, since a refusal would be untrue.
-    fn forget_older_repeats(&mut self) {
-        for offset in self.waiting.values() {
-            if let State::Waiting { repeats, .. } = &mut self.queue[(offset - self.front) as usize].state
+    fn dismiss_older_repeats(&mut self, ctx: &mut Context) {
+        for Item { state, transaction, .. } in &mut self.queue {
+            if let State::Waiting { repeats, .. } = state
                 && repeats.len() > SURE_REPEATS
             {
                 let older = (repeats.len() - SURE_REPEATS).div_ceil(2);
-                repeats.drain(SURE_REPEATS..SURE_REPEATS + older);
+                let tickets = repeats.drain(SURE_REPEATS..SURE_REPEATS + older).collect();
+                ctx.outputs().push(Output::NoRoom { tickets, transaction: transaction.clone() });
                 self.further_repeats -= older;
             }
         }
@@ -298,8 +303,8 @@ impl Outbox {
     }
 
     /// For what is in flight or in the log, and so cannot be refused. If it came with an appeal, the submission takes that one's room.
-    pub fn join_or_push(&mut self, ctx: &Context, Submission { ticket, client, transaction, .. }: Submission) {
-        if !self.join(ticket, &transaction.id()) {
+    pub fn join_or_push(&mut self, ctx: &mut Context, Submission { ticket, client, transaction, .. }: Submission) {
+        if !self.join(ctx, ticket, &transaction.id()) {
             self.push(ctx, client, Some(ticket), transaction);
         }
     }
@@ -350,7 +355,12 @@ impl Outbox {
         *last = fragment.max(*last);
     }
 
-    /// Ends the wait of a transaction, and gives its tickets.
+    /// Ends the wait of a transaction that came with an appeal. No submission waits for one, since it would have taken its place.
+    fn drop_adopted(&mut self, id: &Hash) {
+        assert!(self.resolve(id, State::Done).next().is_none(), "a submission would get no answer");
+    }
+
+    /// Ends the wait of a transaction, and gives its tickets. The caller owes each an answer.
     fn resolve(&mut self, id: &Hash, state: State) -> impl Iterator<Item = Ticket> + use<> {
         let mut tickets = (None, Vec::new());
         if let Some(offset) = self.waiting.remove(id) {

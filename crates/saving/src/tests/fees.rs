@@ -85,3 +85,29 @@ fn a_stranger_gets_no_more_than_the_allowance_by_repeating_what_was_appealed() {
     let signed = outputs.iter().map(|output| if let Output::Total(signed) = output { signed.total.bytes } else { 0 });
     assert_eq!(signed.max().unwrap() / 100_000, 1);
 }
+
+/// How many tickets each output answers, if it is one for lack of room.
+fn without_room(rig: &mut Rig) -> Vec<usize> {
+    let count = |output| if let Output::NoRoom { tickets, .. } = output { Some(tickets.len()) } else { None };
+    rig.base.ctx.outputs().drain(..).filter_map(count).collect()
+}
+
+fn from_stranger(transaction: &Transaction) -> Submission {
+    Submission {
+        ticket: 0,
+        client: Client::Address(0),
+        connection: 0,
+        vouch: Vouch::None,
+        transaction: transaction.clone(),
+    }
+}
+
+#[test]
+fn a_repeat_of_an_appeal_that_the_allowance_does_not_cover_is_answered_and_not_held() {
+    let mut rig = charged();
+    let [own, appealed] = rig.transactions(2, 100_000).try_into().unwrap();
+    rig.hear(rig.leader, signed_appeal(&rig, rig.leader, &appealed));
+    rig.admit(vec![from_stranger(&own), from_stranger(&appealed)]);
+    assert_eq!(without_room(&mut rig), [1]);
+    assert_eq!([&own, &appealed].map(|transaction| rig.saving.holds(transaction.into())), [true, false]);
+}

@@ -317,3 +317,32 @@ fn an_adopted_tail_that_loses_after_all_is_forwarded_again_in_its_place() {
     let bytes = tail.iter().map(|transaction| transaction.bytes().len()).sum::<usize>();
     assert_eq!(rig.saving.outbox.clients.in_flight_bytes(), bytes);
 }
+
+#[test]
+fn a_repeat_of_what_waits_in_line_is_not_refused() {
+    let mut rig = running();
+    let [a, b] = chain_of(&rig, [9; 2]);
+    submit(&mut rig, &[&b]);
+    rig.view.is_current = false;
+    assert_eq!(rig.with(|saving, scope| saving.screen(scope, CLIENT, std::slice::from_ref(&b))), []);
+    submit(&mut rig, &[&b]);
+    assert!(matches!(rig.base.ctx.outputs().pop(), Some(Output::NoRoom { .. })));
+    assert!(rig.saving.knows(&rig.base.chain, &b) && rig.saving.holds((&b).into()));
+    rig.view.is_current = true;
+    submit(&mut rig, &[&a]);
+    assert_eq!(forwarded(&mut rig), [a, b]);
+}
+
+#[test]
+fn a_pile_of_repeats_loses_no_ticket() {
+    let (mut rig, count) = (running(), 1_100_000);
+    let [a] = chain_of(&rig, [9]);
+    submit(&mut rig, &vec![&a; count]);
+    grow(&mut rig, 1, &[a]);
+    let answered = |output: &Output| match output {
+        Output::NoRoom { tickets, .. } => tickets.len(),
+        Output::Saved { tickets, .. } => tickets.len(),
+        _ => 0,
+    };
+    assert_eq!(rig.base.ctx.outputs().iter().map(answered).sum::<usize>(), count);
+}

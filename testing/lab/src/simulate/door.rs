@@ -384,6 +384,8 @@ impl Door {
                     None => state.refuse(ticket, refusal),
                 }
             }
+            // This door postpones no repeat.
+            Output::NoRoom { tickets, .. } => tickets.into_iter().for_each(|t| state.refuse(t, Refusal::Overloaded)),
             _ => return,
         }
         if was_idle {
@@ -404,7 +406,7 @@ impl Inside {
 impl Audience for Inside {
     fn deliver(&self, answer: Output) {
         match answer {
-            Output::Refused { .. } => self.0.deliver(answer),
+            Output::Refused { .. } | Output::NoRoom { .. } => self.0.deliver(answer),
             // Only a gateway that has lost its record waits for these writes, so their time is left out.
             Output::Errand(tidewater_rules::Errand::Keep(notes)) if !notes.generations.is_empty() => {
                 self.0.storage.lock().unwrap().disk.folder.keep(0, notes)

@@ -8,7 +8,7 @@ use tidewater_liars::{Deed, Liar, Lie};
 use tidewater_net::{Class, Network};
 use tidewater_node::Role;
 use tidewater_protocol::{Client, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status};
-use tidewater_rules::{ArmVote, GatewayId, Offence, Refusal, Signature, SignedHeader, Slot, Transaction};
+use tidewater_rules::{ArmVote, GatewayId, Offence, Predecessor, Refusal, Signature, SignedHeader, Slot, Transaction};
 use tokio::sync::watch;
 
 use super::{Peer, Switches};
@@ -172,6 +172,10 @@ impl Machine for Tap {
 
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
         self.node.knows(transactions)
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.node.holds(name)
     }
 
     fn gather_period(&self) -> Span {

@@ -35,7 +35,7 @@ impl Saving {
     /// Takes an admitted submission, if the gateway can afford it.
     pub(super) fn take(&mut self, scope: &mut Scope, submission: Submission, hurries: bool) {
         if !scope.ctx.affords(&submission) {
-            return self.refuse_held(scope, submission, Refusal::AllowanceSpent);
+            return self.turn_away(scope, submission, super::unless_in_doubt(scope, Refusal::AllowanceSpent));
         }
         let after = submission.transaction.fields().after();
         let predecessor = after.map_or(Whereabouts::Ahead, |after| self.whereabouts(scope, submission.client, after));
@@ -47,7 +47,8 @@ impl Saving {
             self.successors.add(scope.ctx.now, submission);
         } else {
             let refusal = if predecessor == Whereabouts::Absent { self.why_absent(scope) } else { Refusal::Overloaded };
-            self.refuse_held(scope, submission, refusal);
+            self.note_refusal(scope, &submission, refusal);
+            self.turn_away(scope, submission, super::unless_in_doubt(scope, refusal));
         }
         self.release_successors(scope);
     }
@@ -90,7 +91,7 @@ impl Saving {
     fn whereabouts(&mut self, scope: &Scope, client: Client, after: Predecessor) -> Whereabouts {
         if self.outbox.leads_up_to(after, scope.chain, &self.seen) || self.outbox.clients.holds_for(client, after) {
             Whereabouts::Ahead
-        } else if self.outbox.clients.holds(after) || self.successors.holds(after) {
+        } else if self.has_in_line(after) {
             Whereabouts::Beside
         } else {
             Whereabouts::Absent
@@ -138,10 +139,14 @@ impl Saving {
         }
     }
 
-    fn refuse_held(&mut self, scope: &mut Scope, submission: Submission, refusal: Refusal) {
+    fn note_refusal(&mut self, scope: &Scope, submission: &Submission, refusal: Refusal) {
         if refusal == Refusal::Overloaded {
             self.refused.insert(scope.ctx.now, &submission.transaction.id());
         }
+    }
+
+    fn refuse_held(&mut self, scope: &mut Scope, submission: Submission, refusal: Refusal) {
+        self.note_refusal(scope, &submission, refusal);
         let refusal = super::unless_in_doubt(scope, refusal);
         scope.ctx.outputs().push(Output::Refused { ticket: submission.ticket, refusal });
     }

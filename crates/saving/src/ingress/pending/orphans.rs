@@ -71,7 +71,7 @@ impl Outbox {
     }
 
     /// The waiting item that one of its own clients has sent, with its offset.
-    fn own_item(&self, named: Predecessor) -> Option<(u64, &Item)> {
+    pub(super) fn own_item(&self, named: Predecessor) -> Option<(u64, &Item)> {
         let offset = *self.waiting.get(&named.id)?;
         let item = &self.queue[(offset - self.front) as usize];
         (!item.is_adopted() && Predecessor::from(&item.transaction) == named).then_some((offset, item))
@@ -130,7 +130,7 @@ impl Outbox {
         for transaction in entries_up_to(wanted, losers) {
             if lacks(self, (&transaction).into()) {
                 // One that came with an appeal would go to the running leader only.
-                self.resolve(&transaction.id(), State::Done).for_each(drop);
+                self.drop_adopted(&transaction.id());
                 self.push(ctx, STRANGERS, None, transaction);
             }
         }
@@ -161,7 +161,7 @@ impl Outbox {
             let item = &mut self.queue[(offset - self.front) as usize];
             if item.is_adopted() {
                 let id = item.transaction.id();
-                self.resolve(&id, State::Done).for_each(drop);
+                self.drop_adopted(&id);
             } else {
                 item.is_parked = true;
                 self.clients.parked(client, &item.transaction);
