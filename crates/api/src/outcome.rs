@@ -141,7 +141,7 @@ impl Peer {
     /// The answer to a submission that came after its expiry. The protocol forgets an id by then, so only the log can
     /// say whether it was ordered in time. It is refused as expired only if it certainly was not.
     pub async fn find_expired(&self, id: Hash, expiry: Slot) -> Result<Promise, RpcError> {
-        self.quota.await_read(HEAVY_CALL_BYTES).await;
+        self.quota.await_read(HEAVY_CALL_BYTES).await.map_err(|_| unknown("this client is over its read limit"))?;
         let Search { checkpoint, found } = self.search(id).await.map_err(|_| unknown("the evidence is not at hand"))?;
         found.map_err(|miss| match miss.rule_out(Some(expiry), &checkpoint) {
             Ok(()) => Refusal::Expired.into(),

@@ -37,6 +37,8 @@ use self::{
 pub(crate) const HEAVY_CALL_BYTES: u64 = 64 * 1024;
 /// More than the pages of four subscriptions cost, also from the ledger.
 const PAGE_CREDIT_BYTES: u32 = 16 << 20;
+/// The longest that a submission's read waits for the rate, once it is first in line.
+const MAX_READ_WAIT: Duration = Duration::from_secs(2);
 /// Answers other than pages hold up everybody's reads by no more than this.
 const MAX_ANSWERS_DEBT: Duration = Duration::from_millis(100);
 
@@ -191,13 +193,15 @@ impl Quota {
     }
 
     /// For a read that a submission needs, which has its own timeout. Such reads wait in line, and leave half of the burst to
-    /// the client's other calls.
-    pub async fn await_read(&self, bytes: u64) {
+    /// the client's other calls. It fails only if the client is too deep in debt for that.
+    pub async fn await_read(&self, bytes: u64) -> Result<(), RpcError> {
         let _turn = self.awaited_reads.lock().await;
-        if let Some(delay) = self.reads.delay_beyond(BURST / 2) {
+        if let Some(delay) = self.reads.delay_beyond(BURST / 2).filter(|delay| *delay <= MAX_READ_WAIT) {
             tokio::time::sleep(delay).await;
+            self.reads.spend(bytes);
+            return Ok(());
         }
-        self.reads.spend(bytes);
+        self.admit_read(bytes)
     }
 
     /// For what a reader needs to check or finish a page. Were that refused for the page's own cost, it would never get on.

@@ -1,0 +1,26 @@
+# A submission ends with no answer, or a false one
+
+**Found by** the testers "record" and "clients", both models (N4.1, and J9 of the journal). Five cases show it.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A repeat of an appealed transaction got no answer once the allowance was spent | Admission dropped the ticket, since a refusal would be untrue and the protocol had no third answer. Older repeats beyond a million went the same way. | `Output::NoRoom`. A call hears `unknown` and a stream tries again, as the API already did for its own lack of room. |
+| That gateway then said `pending` until the expiry | `pending` came from a note that only an answer clears. | It asks the protocol, by `Machine::holds`. |
+| Calls timed out after a skip ahead (a lead) | The new machine has no tickets. | The driver ends all waits, and the gateway refuses nothing until it is ready again, as after a start. |
+| A repeat was refused while its first copy waited in line, and was then ordered (J9) | Only forwarded transactions counted as held. | Those in line count too. |
+| Waits for `final` and `settled` did not hear of a cut | The second wait read no replies. | The whole wait is raced against the cut. |
+| Stored payments came back `unknown` | Each search of the log costs 64 KiB of the read rate, and failed beyond it. | The searches wait in line for the rate, and leave half of its burst to other calls. |
+
+**Options that lost.**
+
+- A ticket that answers when it is dropped. It needs a shared counter or a channel in each transaction, on the saving path.
+  The outbox instead gives tickets out in one place, and asserts where it expects none.
+- Letting the repeat join the adopted item without paying. That item is for the running leader only, so the ticket would still need an answer at the slot's end.
+- Reserving the read rate ahead for each repeat. Calls that time out would leave a debt that fails the client's other reads.
+
+**Cost.** Two more lookups for each refusal, and none for a transaction that is taken. `tw_outcome` takes the protocol's lock for a transaction that this gateway has seen.
+A transaction that still waits for the admission service is `unknown`, where it was `pending`.
+
+**Tests.** In every simulated run, each gateway must hold what it has not answered, four times a second (`sim/src/tickets.rs`).
+In `saving`: `a_repeat_of_an_appeal_that_the_allowance_does_not_cover_is_answered_and_not_held`, `a_repeat_of_what_waits_in_line_is_not_refused` and `a_pile_of_repeats_loses_no_ticket`.
+In `api`, the five tests from `a_transaction_is_pending_only_while_the_gateway_holds_it` on. In `node`: `a_skip_ahead_ends_the_waits_of_the_clients`.
