@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{GatewayId, Genesis, Member, Slot};
+use tidewater_rules::{Fees, GatewayId, Genesis, Member, Slot};
+
+use crate::Total;
 
 /// An item of the ledger's state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -39,6 +41,16 @@ impl Funds {
 
     pub fn of(&self, gateway: GatewayId) -> u64 {
         self.purse(gateway).map_or(0, |purse| purse.available)
+    }
+
+    /// What is left once those of these totals are paid that the ledger has yet to charge.
+    pub fn less(mut self, totals: &[Total]) -> Funds {
+        for purse in &mut self.purses {
+            let open = totals.iter().filter(|total| total.gateway == purse.gateway && total.slot >= self.open_from);
+            let cost = open.map(|total| Fees::cost(total.bytes, self.price)).sum();
+            purse.available = purse.available.saturating_sub(cost);
+        }
+        self
     }
 
     pub fn staker(&self, gateway: GatewayId) -> GatewayId {

@@ -8,6 +8,7 @@
 //! | [`Meter`] | Signs for its bytes once they are saved, and for its appeals |
 //! | [`Collector`] | As leader: gathers the others' totals, and stops serving those that are behind or cannot pay |
 
+mod allowance;
 mod bucket;
 mod budget;
 mod collector;
@@ -19,13 +20,14 @@ mod tests;
 mod total;
 
 pub use self::{
+    allowance::Allowance,
     bucket::SharedBucket,
-    budget::Budget,
+    budget::{Budget, Bytes, Payer},
     collector::{Collector, MARGIN_BYTES},
     funds::{Funds, Purse},
     meter::Meter,
     pledge::{APPEAL_BYTES, HEEDED_BYTES_PER_S, Pledge},
-    total::{Covers, MAX_TOTALS, SignedTotal, Total, WaitingTotals},
+    total::{Covers, MAX_TOTALS, SignedTotal, Total, WaitingTotals, has_left},
 };
 
 /// The fees of a slot, if it is scheduled and has any.

@@ -1,3 +1,5 @@
+mod budget;
+
 use std::sync::Arc;
 
 use tidewater_rules::{
@@ -6,7 +8,7 @@ use tidewater_rules::{
 };
 use tidewater_time::{Moment, Span};
 
-use crate::{Budget, Collector, Covers, Funds, MARGIN_BYTES, Meter, Pledge, Purse, SignedTotal, Total, WaitingTotals};
+use crate::{Collector, Covers, Funds, MARGIN_BYTES, Meter, Pledge, Purse, SignedTotal, Total, WaitingTotals};
 
 const SLOT: Slot = Slot(0);
 const NOW: Moment = Moment::from_ms(60_000);
@@ -163,25 +165,19 @@ fn totals_are_signed_twice_a_second_or_sooner_for_many_bytes_or_a_stop() {
     assert_eq!((waiting.due(SLOT), waiting.due(SLOT + 1)), (vec![], last));
 }
 
-/// What a client gets of 1,000 bytes in each millisecond, for a minute.
-fn flood(budget: &mut Budget<u8>, minute: u64, is_vouched: bool) -> u64 {
-    let taken = (0..60_000).filter(|ms| budget.take(Moment::from_ms(minute * 60_000 + ms), 0, 1_000, is_vouched));
-    1_000 * taken.count() as u64
-}
-
 #[test]
-fn the_balance_goes_only_to_what_is_vouched_for_or_sponsored_and_only_once() {
-    let (mut budget, allowance) = (Budget::default(), 36 * FREE_BYTES_PER_S..=72 * FREE_BYTES_PER_S);
-    budget.follow_slot(&schedule(), SLOT);
-    budget.hear_funds(&funds(10_000_000, 1, SLOT), 1);
-    assert!(allowance.contains(&flood(&mut budget, 0, false)));
-    assert!(budget.take(NOW, 1, 10_000, false), "a flood leaves some of the allowance to others");
-    assert!(allowance.contains(&(flood(&mut budget, 2, true) - 10_000_000)));
-    budget.hear_funds(&funds(10_000_000, 1, SLOT), 1);
-    assert!(allowance.contains(&flood(&mut budget, 4, true)), "the ledger has not charged it yet");
-    budget.hear_funds(&funds(100_000_000, 1, SLOT + 1), 1);
-    budget.sponsored_bytes_per_s = 100_000;
-    assert!((4_000_000..7_500_000).contains(&flood(&mut budget, 6, false)));
+fn a_leader_serves_no_gateway_that_cannot_sign_for_its_slot() {
+    let (mut schedule, mut collector) = (schedule(), Collector::default());
+    let mut next = schedule.genesis().first_epoch();
+    (next.number, next.first_slot, next.end_slot) = (1, next.end_slot, next.end_slot + 10);
+    next.members.remove(1);
+    let first_slot = next.first_slot;
+    schedule.insert(next);
+    let barred = [first_slot.saturating_sub(1), first_slot].map(|slot| {
+        collector.begin(NOW, &schedule, slot);
+        Vec::from_iter(collector.barred(NOW).iter().copied())
+    });
+    assert_eq!(barred, [vec![], vec![1]]);
 }
 
 /// The forwarder has no balance, and the liars never sign a total.

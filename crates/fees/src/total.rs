@@ -37,16 +37,24 @@ pub struct SignedTotal {
     pub signature: Signature,
 }
 
+/// A gateway serves users from the time that an epoch names it, so it may sign for the slots before its own.
+fn signer(schedule: &Schedule, gateway: GatewayId, slot: Slot) -> Option<PublicKey> {
+    let mut epochs = schedule.epochs().rev().take_while(|epoch| epoch.end_slot > slot);
+    epochs.find_map(|epoch| epoch.member(gateway)).map(|member| member.key)
+}
+
+/// Whether a gateway has left the set by `slot`. It cannot sign for that slot's bytes, so it must bring none.
+pub fn has_left(schedule: &Schedule, gateway: GatewayId, slot: Slot) -> bool {
+    slot < schedule.end_slot() && signer(schedule, gateway, slot).is_none()
+}
+
 impl Total {
     fn digest(&self) -> Hash {
         Hash::tagged("total", self)
     }
 
-    /// A gateway serves users from the time that an epoch names it, so it may sign for the slots before its own.
     pub fn signer(&self, schedule: &Schedule) -> Result<PublicKey, Invalid> {
-        let mut epochs = schedule.epochs().rev().take_while(|epoch| epoch.end_slot > self.slot);
-        let member = epochs.find_map(|epoch| epoch.member(self.gateway));
-        member.map(|member| member.key).ok_or(Invalid::WrongSigner(self.gateway))
+        signer(schedule, self.gateway, self.slot).ok_or(Invalid::WrongSigner(self.gateway))
     }
 
     /// Of the totals with one key, only the highest counts.
@@ -83,6 +91,15 @@ impl WaitingTotals {
                 None => _ = self.0.pop_first(),
             }
         }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &SignedTotal> {
+        self.0.values()
+    }
+
+    /// Drops those of the slots before `slot`.
+    pub fn forget_before(&mut self, slot: Slot) {
+        self.0.retain(|(_, of, _), _| *of >= slot);
     }
 
     /// One request's worth of those that the ledger can take once its log ends in slot `settled`.

@@ -195,7 +195,8 @@ impl Bill {
         collected
     }
 
-    /// Only the account of the gateway's own key pays, so the thief of a replaced key cannot spend the new one's.
+    /// Only the account of the gateway's own key pays here. The thief of a replaced key can add to the stake's debt, which the
+    /// new key's account pays, but gains nothing by it: what pays a debt is burnt.
     fn charge(
         &self,
         id: GatewayId,

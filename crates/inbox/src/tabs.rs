@@ -5,6 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tidewater_fees::Allowance;
 use tidewater_rules::{Fees, GatewayId};
 
 use crate::{Standing, accounts::Accounts, registry::Registry};
@@ -32,10 +33,10 @@ pub struct Tab {
 impl Tab {
     /// Covers what it can of `bytes` from the allowance, in a slot from `start_ms` to `end_ms`. Gives the rest.
     pub(crate) fn beyond_allowance(&mut self, bytes: u64, fees: &Fees, start_ms: u64, end_ms: u64) -> u64 {
-        let from_ms = self.free_from_ms.max(start_ms.saturating_sub(Fees::FREE_BURST_MS));
-        let free = bytes.min(end_ms.saturating_sub(from_ms).saturating_mul(fees.free_bytes_per_s) / 1_000);
-        self.free_from_ms = from_ms + (free * 1_000).div_ceil(fees.free_bytes_per_s);
-        bytes - free
+        let mut allowance = Allowance { free_from_ms: self.free_from_ms };
+        let rest = allowance.cover(bytes, fees, start_ms, end_ms);
+        self.free_from_ms = allowance.free_from_ms;
+        rest
     }
 
     /// Adds `cost` to the debt, and pays as much of that as `balance` allows. Gives what it has paid.

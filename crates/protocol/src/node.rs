@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_fees::Budget;
 use tidewater_rules::{
     ArmVote, Fragment, FragmentId, GatewayId, Hash, Predecessor, PublicKey, Record, Recovered, Refusal, Schedule, Slot,
     Transaction,
@@ -65,6 +66,11 @@ impl Node {
     /// A fragment above the last checkpoint.
     pub fn fragment(&self, hash: &Hash) -> Option<Arc<Fragment>> {
         self.base.chain.link(hash).map(|link| link.fragment.clone())
+    }
+
+    /// Its own account of its fees.
+    pub fn budget(&self) -> &Budget<Client> {
+        &self.base.ctx.saving.budget
     }
 
     /// The time by a source that does not come the way of the log, and so is not late with it.

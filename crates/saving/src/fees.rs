@@ -1,25 +1,60 @@
 //! Where fees meet the saving path. Their logic is in [`tidewater_fees`].
 
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
-use tidewater_fees::{Funds, fees_of};
+use tidewater_fees::{Funds, Payer, fees_of, has_left};
 use tidewater_messages::{Delivery, Message, Output};
 use tidewater_rules::{Entries, Slot};
 
 use crate::{Client, Context, Submission, Vouch};
 
+/// A submission whose bytes are set aside. It ends in the outbox or in [`Context::refund`].
+pub(crate) struct Funded {
+    pub submission: Submission,
+    pub payer: Payer,
+}
+
+impl Deref for Funded {
+    type Target = Submission;
+
+    fn deref(&self) -> &Submission {
+        &self.submission
+    }
+}
+
 impl Context {
     pub fn hear_funds(&mut self, funds: Arc<Funds>) {
-        if let Some(me) = self.me {
-            self.budget.hear_funds(&funds, me);
-        }
+        self.budget.hear_funds(funds.clone());
         self.collector.hear_funds(funds);
     }
 
-    /// Takes a submission's bytes out of the budget, if that covers them.
-    pub(crate) fn affords(&mut self, Submission { client, vouch, transaction, .. }: &Submission) -> bool {
-        let is_vouched = *vouch != Vouch::None || matches!(client, Client::Trusted(_));
-        self.budget.take(self.signer.now, *client, transaction.bytes().len() as u64, is_vouched)
+    /// Sets a submission's bytes aside, or gives it back if the budget does not cover them.
+    pub(crate) fn fund(&mut self, submission: Submission) -> Result<Funded, Submission> {
+        let Submission { client, vouch, ref transaction, .. } = submission;
+        let is_vouched = vouch != Vouch::None || matches!(client, Client::Trusted(_));
+        match self.budget.take(self.signer.now, client, transaction.bytes().len(), is_vouched) {
+            Some(payer) => Ok(Funded { submission, payer }),
+            None => Err(submission),
+        }
+    }
+
+    /// For one that is not going to be forwarded.
+    pub(crate) fn refund(&mut self, Funded { submission, payer }: Funded) -> Submission {
+        self.budget.give_back(submission.client, payer, submission.transaction.bytes().len());
+        submission
+    }
+
+    /// Whether this gateway [may bring no bytes](has_left) in `slot`.
+    pub fn has_left(&self, slot: Slot) -> bool {
+        self.me.is_some_and(|me| has_left(&self.schedule, me, slot))
+    }
+
+    /// The leader of `slot` serves it no more, perhaps for want of a total that was lost.
+    pub(crate) fn repeat_totals(&mut self, slot: Slot) {
+        let Some(meter) = &mut self.meter else { return };
+        for signed in meter.take_earlier(&self.signer.schedule, slot) {
+            self.send(self.leader(slot), Delivery::Urgent, Message::Total(signed));
+        }
     }
 
     pub(crate) fn appeal(&self, slot: Slot, entries: Entries) -> Message {

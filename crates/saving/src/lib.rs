@@ -43,7 +43,10 @@ pub use self::{
     context::{Context, Deferred},
     distance::Distance,
     estimate::{Loss, NetEstimate},
-    ingress::submission::{Client, Placed, Submission, Vouch},
+    ingress::{
+        admit::is_leaving,
+        submission::{Client, Placed, Submission, Vouch},
+    },
     interface::{BEHIND, GAP_WAIT, Opened, Peers, Progress, REORDER_WAIT, Scope, View, Want},
     listing::Listing,
     route::{busiest, coded::code_for_witnesses},
@@ -141,7 +144,8 @@ impl Saving {
     pub fn follow_chain(&mut self, ctx: &mut Context, chain: &mut Chain) {
         self.slots.follow(ctx, chain.running());
         self.outbox.follow_slot(chain.running());
-        ctx.budget.follow_slot(&ctx.signer.schedule, chain.running());
+        let (root, held) = (&chain.checkpoint().header, &chain.held().header);
+        ctx.budget.follow_log(&ctx.signer.schedule, ctx.signer.me, chain.running(), root, held);
         let (mut finalized, mut lost) = (false, Vec::new());
         for change in std::mem::take(&mut chain.changes) {
             match change {
@@ -153,6 +157,7 @@ impl Saving {
                     self.outbox.logged(ctx, &fragments, &certificate);
                     for fragment in &fragments {
                         ctx.collector.saved(fragment);
+                        ctx.budget.logged(fragment.header(), fragment.entries().bytes().len());
                         let sizes = fragment.entries().iter().map(|(_, transaction)| transaction.bytes().len());
                         ctx.uplink.meet(ctx.now, fragment.size(), sizes);
                     }
@@ -167,6 +172,7 @@ impl Saving {
                     // Ahead of the checkpoint's record, after which no restart would find them.
                     ctx.outputs().splice(..0, arms.into_iter().map(Output::Arms).chain(dropped));
                     self.seen.finalize(&fragments);
+                    ctx.budget.finalize(fragments.iter().map(|fragment| (fragment.id(), fragment.header().time_ms)));
                     self.slots.forget_through(chain.root().position);
                     finalized = true;
                     lost.extend(losers);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidewater_inbox::{Funds, Page, Query, Rejection, Request, SignedTotal, WaitingTotals};
+use tidewater_inbox::{Funds, Page, Query, Rejection, Request, SignedTotal, Total, WaitingTotals};
 use tidewater_ledger_client::Error;
 use tidewater_rules::Slot;
 use tokio::{sync::Notify, time::sleep};
@@ -15,6 +15,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Money {
     totals: Mutex<WaitingTotals>,
+    /// Its own totals until they are charged, which the file has too.
+    unbilled: Mutex<WaitingTotals>,
     /// It has a total of another gateway's that is not in the file.
     collected: Notify,
     pub totals_file: File,
@@ -27,16 +29,31 @@ pub struct Money {
 impl Money {
     pub fn open(totals_file: File, funds_file: File) -> Money {
         let totals = Mutex::new(totals_file.read().unwrap_or_default());
-        Money { totals, collected: Notify::new(), totals_file, funds_file, accounts: Mutex::default() }
+        let (unbilled, accounts) = Default::default();
+        Money { totals, unbilled, collected: Notify::new(), totals_file, funds_file, accounts }
     }
 
-    /// A leader pays for the totals that it loses. Its own are with other leaders too, so they are worth no write.
+    /// A leader pays for the totals that it loses. Its own are with other leaders too, so they are written only once in a block.
     pub async fn store_totals(&self) {
         loop {
             self.collected.notified().await;
             sleep(PAUSE).await;
-            let totals = self.totals.lock().clone();
-            self.totals_file.put(&totals);
+            self.write_totals();
+        }
+    }
+
+    fn write_totals(&self) {
+        let mut totals = self.totals.lock().clone();
+        self.unbilled.lock().iter().for_each(|signed| totals.add(*signed));
+        self.totals_file.put(&totals);
+    }
+
+    /// Stores what it has signed for in the slots from `open_from` on, so that a restart does not spend that money again.
+    fn store_unbilled(&self, open_from: Slot) {
+        let had_any = self.unbilled.lock().iter().next().is_some();
+        self.unbilled.lock().forget_before(open_from);
+        if had_any {
+            self.write_totals();
         }
     }
 }
@@ -45,7 +62,9 @@ impl Settler {
     /// Keeps a total until its slot has settled, and returns at once.
     pub fn keep_total(&self, signed: SignedTotal) {
         self.0.money.totals.lock().add(signed);
-        if self.0.epochs.lock().schedule.key(signed.total.gateway) != Ok(self.0.config.key.public()) {
+        if self.0.epochs.lock().schedule.key(signed.total.gateway) == Ok(self.0.config.key.public()) {
+            self.0.money.unbilled.lock().add(signed);
+        } else {
             self.0.money.collected.notify_one();
         }
     }
@@ -61,7 +80,8 @@ impl Tasks<'_> {
         let (genesis, mut heads) = (self.shared.client.genesis(), self.shared.heads.subscribe());
         let at_genesis = || Funds::at_genesis(genesis).filter(|_| heads.borrow().is_none());
         let funds = self.shared.money.funds_file.read().or_else(at_genesis);
-        self.tell_of(Page { funds, ..Page::default() }).await;
+        let inherited = self.inherit_totals();
+        self.tell_of(Page { funds, ..Page::default() }, &inherited).await;
         let mut done_height = 0;
         loop {
             let is_new = |head: &Option<tidewater_rules::Block>| head.is_some_and(|block| block.height > done_height);
@@ -69,12 +89,21 @@ impl Tasks<'_> {
             scatter(0..genesis.block_ms.min(4_000) / 2).await;
             // `follow` logs a ledger that cannot be reached.
             if self.hand_in_totals(block.tip.position.slot).await.is_ok()
-                && self.read_accounts(done_height).await.is_ok()
+                && self.read_accounts(done_height, &inherited).await.is_ok()
             {
                 done_height = block.height;
             }
             sleep(PAUSE).await;
         }
+    }
+
+    /// The gateway's own totals in the file. The protocol knows only what this process has brought.
+    fn inherit_totals(&self) -> Vec<Total> {
+        let (money, schedule) = (&self.shared.money, self.shared.schedule());
+        let is_own = |signed: &&SignedTotal| schedule.key(signed.total.gateway) == Ok(self.shared.config.key.public());
+        let own = Vec::from_iter(money.totals.lock().iter().filter(is_own).copied());
+        own.iter().for_each(|signed| money.unbilled.lock().add(*signed));
+        own.iter().map(|signed| signed.total).collect()
     }
 
     async fn hand_in_totals(&self, settled: Slot) -> Result<(), Error> {
@@ -103,7 +132,7 @@ impl Tasks<'_> {
     }
 
     /// A replica that is behind must not bring back balances from before `known_height`.
-    async fn read_accounts(&self, known_height: u64) -> Result<(), Error> {
+    async fn read_accounts(&self, known_height: u64, inherited: &[Total]) -> Result<(), Error> {
         let (terms, held) = (self.shared.schedule().newest_terms(), self.shared.money.accounts.lock().clone());
         let read = async |query, is_wanted| match is_wanted {
             true => match self.shared.client.query(query).await? {
@@ -116,16 +145,17 @@ impl Tasks<'_> {
         let bridge = read(Query::BRIDGE, terms.attesters().is_some()).await?.bridge;
         if let Some(funds) = &fees.funds {
             self.shared.money.funds_file.put(funds);
+            self.shared.money.store_unbilled(funds.open_from);
         }
-        self.tell_of(Page { bridge, ..fees }).await;
+        self.tell_of(Page { bridge, ..fees }, inherited).await;
         Ok(())
     }
 
-    async fn tell_of(&self, accounts: Page) {
+    async fn tell_of(&self, accounts: Page, inherited: &[Total]) {
         let funds = accounts.funds.clone();
         *self.shared.money.accounts.lock() = Arc::new(accounts);
         if let Some(funds) = funds {
-            self.send(Update::Funds(Arc::new(funds))).await;
+            self.send(Update::Funds(Arc::new(funds.less(inherited)))).await;
         }
     }
 }

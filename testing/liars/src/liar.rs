@@ -45,6 +45,10 @@ impl Liar {
         Liar { node, stage, hub, intake, leader, witness, junk, nuisance, appeals, has_lied: false }
     }
 
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
     pub fn key(&self) -> PublicKey {
         self.stage.key.public()
     }

@@ -20,10 +20,12 @@ pub struct Till {
     waiting: BTreeMap<usize, (u32, WaitingTotals)>,
     /// The block that each host's process was last told of.
     told: BTreeMap<usize, (u32, u64)>,
+    /// By host, the slots below which its bills have been held against its totals.
+    pub compared_below: BTreeMap<usize, Slot>,
     /// The transactions that each host has been sent or has forwarded.
     brought: BTreeSet<(usize, Hash)>,
     /// The highest totals that honest hosts have signed, and the fragments that those name.
-    signed: BTreeMap<(Slot, GatewayId), (usize, u64, Hash)>,
+    pub signed: BTreeMap<(Slot, GatewayId), (usize, u64, Hash)>,
     /// The size of each appeal that a leader has kept for the ledger.
     appeals: BTreeMap<(Slot, GatewayId), BTreeMap<Hash, u64>>,
     /// As they were before a withdrawal of a stake, which ends its tab.
@@ -84,16 +86,15 @@ impl World<'_> {
 
     /// A gateway's dealings with the ledger.
     pub fn deal_in_money(&mut self, index: usize) {
-        let (unix_ms, host) = (self.unix_ms(), &mut self.hosts[index]);
+        let (unix_ms, host) = (self.unix_ms(), &self.hosts[index]);
         let (now, is_online, life) = (host.now(self.time), host.is_online() && host.gateway, host.life);
-        let (Some(process), Some(&block)) = (host.process.as_mut().filter(|_| is_online), self.ledger.state.block())
-        else {
-            return;
-        };
+        let Some(&block) = self.ledger.state.block().filter(|_| is_online) else { return };
         if self.till.told.insert(index, (life, block.height)) == Some((life, block.height)) {
             return;
         }
         if let Some(funds) = accounts(&self.ledger.state).funds {
+            self.compare_bills(index, funds.open_from);
+            let process = self.hosts[index].process.as_mut().expect("it is online");
             process.machine.handle(now, Input::Funds(Arc::new(funds)));
         }
         if let Some((_, waiting)) = self.till.waiting.get_mut(&index).filter(|(of_life, _)| *of_life == life) {
@@ -105,6 +106,10 @@ impl World<'_> {
 
     /// Closes the bills of the settled slots in a copy of the ledger, and checks them against the log.
     pub fn judge_fees(&mut self) {
+        // The totals of the last slots may not be signed yet.
+        let signed_below = self.ledger.state.tip().slot.saturating_sub(1);
+        (0..self.hosts.len()).for_each(|index| self.compare_bills(index, signed_below));
+        self.judge_allowances();
         let (mut state, genesis) = (self.ledger.state.clone(), self.ledger.schedule.genesis());
         let totals = Vec::from_iter(self.till.waiting.values().flat_map(|(_, waiting)| waiting.due(state.tip().slot)));
         _ = state.apply(Command::Totals(totals.iter().map(|signed| signed.total).collect()), self.unix_ms());
@@ -167,6 +172,9 @@ impl World<'_> {
                 ));
             }
             self.oracle.add("bytes billed to an honest leader", excess);
+            if excess == 0 && tab.paid + tab.debt > 0 && self.has_served_only_strangers(tab.gateway) {
+                wrongs.push(format!("gateway {} was charged for strangers: {tab:?}", tab.gateway));
+            }
         }
         let liars_debt = tabs.iter().filter(|tab| !self.is_honest(tab.gateway)).map(|tab| tab.debt).sum();
         for (path, count) in
@@ -178,7 +186,7 @@ impl World<'_> {
     }
 
     /// A twin runs under the same key.
-    fn is_honest(&self, gateway: GatewayId) -> bool {
+    pub fn is_honest(&self, gateway: GatewayId) -> bool {
         let key = self.ledger.schedule.key(gateway);
         !self.hosts.iter().any(|host| host.lied && Ok(host.key.public()) == key)
     }

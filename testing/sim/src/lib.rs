@@ -7,6 +7,7 @@ mod absences;
 mod adoption;
 mod agenda;
 mod board;
+mod budgets;
 mod campaign;
 mod claimants;
 mod claims;

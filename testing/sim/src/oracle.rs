@@ -216,7 +216,8 @@ impl World<'_> {
                 }
                 _ => {}
             }
-            if let Some(index) = place.filter(|_| !is_repeated) {
+            // Each stranger has a connection of its own.
+            if let Some(index) = place.filter(|_| !is_repeated && !self.plan.serves_strangers(connection.0)) {
                 let highest = highest_index.entry(*connection).or_default();
                 if index < *highest && !self.was_misordered_by_a_liar(fragment_at(index), connection.0) {
                     let (gateway, at_ms) = (connection.0, at / 1_000);

@@ -198,6 +198,8 @@ pub struct Plan {
     /// they change the duties.
     pub has_fees: bool,
     pub has_balances: bool,
+    /// Whether [some gateways](Plan::serves_strangers) have only users that they do not pay for.
+    pub has_strangers: bool,
     /// Bursts of transactions a second. Each fault brings more.
     pub bursts_per_s: u64,
     /// The gateway that gets nine in ten of them.
@@ -242,6 +244,7 @@ impl Plan {
             claim_blocks: 5,
             has_fees: true,
             has_balances: true,
+            has_strangers: false,
             bursts_per_s: 5,
             busiest: None,
             busiest_gets_all: false,
@@ -271,7 +274,8 @@ impl Plan {
     pub fn of(seed: u64, mix: Mix) -> Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
         let is_earlier = rng.u32(..4) == 0 || rng.u32(..10) == 0;
-        Plan::between(LATEST_RULES - u32::from(is_earlier), LATEST_RULES, seed, mix)
+        let has_strangers = rng.u32(..4) == 0;
+        Plan { has_strangers, ..Plan::between(LATEST_RULES - u32::from(is_earlier), LATEST_RULES, seed, mix) }
     }
 
     /// The same faults under the rules of release 0.5.0, whatever rules have come since. Tests and the journal name such seeds.

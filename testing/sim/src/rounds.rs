@@ -82,7 +82,7 @@ impl World<'_> {
         }));
         let submit = |(ticket, transaction)| tidewater_protocol::Submission {
             ticket,
-            client: Client::Trusted(0),
+            client: if self.plan.serves_strangers(index) { Client::Address(ticket) } else { Client::Trusted(0) },
             connection: 0,
             vouch: tidewater_protocol::Vouch::None,
             transaction,

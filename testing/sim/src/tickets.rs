@@ -32,6 +32,7 @@ impl World<'_> {
             return;
         }
         open.checked_at = self.time;
+        self.check_set_aside(index, machine);
         let submissions = &self.oracle.submissions;
         open.tickets.retain(|ticket| submissions[*ticket as usize].answer.is_none());
         let is_dropped = |ticket: &mut Ticket| !machine.holds((&submissions[*ticket as usize].transaction).into());

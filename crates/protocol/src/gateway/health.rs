@@ -4,7 +4,7 @@ use tidewater_rules::{MAX_LIARS, Refusal, Slot, VALIDITY_SLOTS};
 
 use super::Gateway;
 use crate::{UnreadyReason, context::Context, node::Base};
-use tidewater_saving::BEHIND;
+use tidewater_saving::{BEHIND, is_leaving};
 
 /// Clients let a transaction expire this many slots after their clock's.
 const USUAL_EXPIRY_SLOTS: u64 = 20;
@@ -55,6 +55,7 @@ impl Gateway {
             _ if self.may_lack_own_answers(base) => Some(UnreadyReason::CatchingUp),
             Some(Refusal::BacklogFull) => Some(UnreadyReason::BacklogFull),
             Some(Refusal::ScheduleEnded) => Some(UnreadyReason::PastSchedule),
+            Some(_) if is_leaving(&ctx.saving, &base.chain, self.view(base)) => Some(UnreadyReason::Unscheduled),
             Some(_) => Some(UnreadyReason::Unheard),
             None => (usual_expiry > running + VALIDITY_SLOTS).then_some(UnreadyReason::SlotOverdue),
         }

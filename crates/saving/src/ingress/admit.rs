@@ -4,11 +4,11 @@ mod holding;
 
 use std::sync::Arc;
 
-use tidewater_fees::{Pledge, fees_of};
+use tidewater_fees::{Payer, Pledge, fees_of};
 use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Predecessor, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
 use super::fair_queue::{Service, Usage, Windows};
-use crate::{BEHIND, Client, Context, Placed, Saving, Scope, Submission, View};
+use crate::{BEHIND, Client, Context, Placed, Saving, Scope, Submission, View, fees::Funded};
 use tidewater_messages::Output;
 use tidewater_safety::Chain;
 use tidewater_time::Span;
@@ -42,10 +42,13 @@ impl Saving {
             let Submission { client, ref transaction, .. } = submission;
             if self.outbox.holds(&transaction.id()) {
                 // One that came with an appeal becomes this gateway's own, so it has to pay for it.
-                if !self.outbox.has_adopted(&transaction.id()) || scope.ctx.affords(&submission) {
-                    self.outbox.join_or_push(scope.ctx, submission);
-                } else {
-                    self.turn_away(scope, submission, Refusal::AllowanceSpent);
+                let funded = match self.outbox.has_adopted(&transaction.id()) {
+                    true => scope.ctx.fund(submission),
+                    false => Ok(Funded { submission, payer: Payer::Nobody }),
+                };
+                match funded {
+                    Ok(funded) => self.outbox.join_or_push(scope.ctx, funded),
+                    Err(submission) => self.turn_away(scope, submission, Refusal::AllowanceSpent),
                 }
                 continue;
             }
@@ -79,16 +82,21 @@ impl Saving {
     }
 
     /// Gives a held submission back, unless its transaction is in flight already or the log decides it.
-    fn answer_if_decided(&mut self, scope: &mut Scope, submission: Submission) -> Option<Submission> {
+    fn answer_if_decided(&mut self, scope: &mut Scope, submission: Funded) -> Option<Funded> {
         if self.outbox.holds(&submission.transaction.id()) {
             self.outbox.join_or_push(scope.ctx, submission);
             return None;
         }
-        let ticket = submission.ticket;
         match self.judge_by_log(scope.chain, &submission.transaction) {
             Verdict::Take => return Some(submission),
-            Verdict::Found(index) => self.answer_found(scope, submission, index),
-            Verdict::Refuse(refusal) => scope.ctx.outputs().push(Output::Refused { ticket, refusal }),
+            Verdict::Found(index) => {
+                let submission = scope.ctx.refund(submission);
+                self.answer_found(scope, submission, index)
+            }
+            Verdict::Refuse(refusal) => {
+                let ticket = scope.ctx.refund(submission).ticket;
+                scope.ctx.outputs().push(Output::Refused { ticket, refusal })
+            }
         }
         None
     }
@@ -171,7 +179,7 @@ impl Saving {
     pub fn closed(&self, ctx: &Context, chain: &Chain, view: View) -> Option<Refusal> {
         // Its transactions get nowhere while the log grows: the others cannot hear it.
         let unheard = self.outbox.starved_for(ctx) > 3 * BEHIND && ctx.since(chain.progress_at) < BEHIND;
-        if !view.is_serving || !view.is_current || unheard {
+        if !view.is_serving || !view.is_current || unheard || is_leaving(ctx, chain, view) {
             Some(Refusal::Unavailable)
         } else if ctx.schedule.genesis().slot_at(view.clock_ms) >= ctx.schedule.end_slot() {
             Some(Refusal::ScheduleEnded)
@@ -191,7 +199,7 @@ impl Saving {
                 trip: send_window.base_trip(),
                 stalled_at,
             },
-            now_slot: ctx.schedule.genesis().slot_at(scope.view.clock_ms + 500).max(chain.running()),
+            now_slot: coming_slot(ctx, chain, scope.view),
         }
     }
 
@@ -250,6 +258,16 @@ impl Saving {
         }
         Verdict::Refuse(unless_in_doubt(scope, refusal))
     }
+}
+
+/// The slot that runs, or will by the time that a new transaction is saved.
+fn coming_slot(ctx: &Context, chain: &Chain, view: View) -> Slot {
+    ctx.schedule.genesis().slot_at(view.clock_ms + 500).max(chain.running())
+}
+
+/// Whether the gateway is too near the end of its last slot to take transactions, or past it.
+pub fn is_leaving(ctx: &Context, chain: &Chain, view: View) -> bool {
+    ctx.has_left(coming_slot(ctx, chain, view))
 }
 
 /// It gives no other reason for what it may have answered as saved. Until it has been ready, the API says "unknown" for this one.

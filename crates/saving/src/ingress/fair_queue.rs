@@ -14,7 +14,7 @@ use tidewater_fees::SharedBucket;
 use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, PublicKey, Transaction};
 
 use super::allowance::{ADDRESS_BYTES_PER_S, Allowances};
-use crate::{Client, Submission};
+use crate::{Client, Submission, fees::Funded};
 use tidewater_time::{MS, Moment, Span};
 
 const MAX_WAITING: usize = 100_000;
@@ -138,7 +138,7 @@ impl Usage {
 #[derive(Default)]
 struct Account {
     /// Each with the time at which it came.
-    held: VecDeque<(Moment, Submission)>,
+    held: VecDeque<(Moment, Funded)>,
     /// What is held and what is in flight, together.
     waiting: Amount,
     in_flight_bytes: usize,
@@ -308,7 +308,7 @@ impl Clients {
     }
 
     /// Holds a submission, or gives it back if it may be sent at once.
-    pub fn hold_unless_covered(&mut self, now: Moment, submission: Submission, windows: Windows) -> Option<Submission> {
+    pub fn hold_unless_covered(&mut self, now: Moment, submission: Funded, windows: Windows) -> Option<Funded> {
         self.follow_time(now);
         let client = submission.client;
         let is_first = self.accounts.get(&client).is_none_or(|account| account.held.is_empty());
@@ -333,7 +333,7 @@ impl Clients {
     }
 
     /// Takes out the next held submission, if the windows cover it.
-    pub fn release(&mut self, windows: Windows) -> Option<Submission> {
+    pub fn release(&mut self, windows: Windows) -> Option<Funded> {
         loop {
             let (turn, client) = *self.turns.first()?;
             let bytes = self.accounts.get(&client)?.held.front()?.1.transaction.bytes().len();
@@ -357,7 +357,7 @@ impl Clients {
     }
 
     /// Takes out all that came before `moment` and is still held.
-    pub fn take_held_before(&mut self, moment: Moment) -> Vec<Submission> {
+    pub fn take_held_before(&mut self, moment: Moment) -> Vec<Funded> {
         let mut taken = Vec::new();
         for (client, account) in self.accounts.iter_mut().filter(|(_, account)| !account.held.is_empty()) {
             let count = account.held.partition_point(|(came_at, _)| *came_at < moment);

@@ -1,6 +1,6 @@
 //! The user's gateway: which transactions it takes, in which order, and how they reach a leader.
 
-mod admit;
+pub mod admit;
 pub mod allowance;
 pub mod fair_queue;
 pub mod order;

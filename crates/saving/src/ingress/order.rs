@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_rules::{Fragment, Predecessor, Transaction};
 
-use crate::{Client, Submission};
+use crate::{Client, Submission, fees::Funded};
 use tidewater_time::{Moment, Span};
 
 /// The room for all.
@@ -30,7 +30,7 @@ type Connection = (Client, u64);
 
 pub(crate) struct Waiting {
     pub came_at: Moment,
-    pub submission: Submission,
+    pub submission: Funded,
     /// Where the last search among its ancestors ended.
     furthest_ancestor: Option<Number>,
 }
@@ -86,7 +86,7 @@ impl Successors {
         self.bytes + self.bytes_of.get(client).unwrap_or(&0) + cost(transaction) <= ROOM_BYTES
     }
 
-    pub fn add(&mut self, came_at: Moment, submission: Submission) {
+    pub fn add(&mut self, came_at: Moment, submission: Funded) {
         self.arrivals += 1;
         let (number, name) = (self.arrivals, Predecessor::from(&submission.transaction));
         if !self.holds(name) {
@@ -102,9 +102,9 @@ impl Successors {
     }
 
     /// Takes one out, and wakes the next in its line if it was the first.
-    pub fn take(&mut self, number: Number) -> Submission {
+    pub fn take(&mut self, number: Number) -> Funded {
         let submission = self.waiting.remove(&number).expect("it waits").submission;
-        let (connection, Submission { client, transaction, .. }) = (connection_of(&submission), &submission);
+        let (connection, Submission { client, transaction, .. }) = (connection_of(&submission), &*submission);
         self.names.remove(&(transaction.into(), number));
         self.woken.remove(&number);
         if let Some(sleepers) = transaction.fields().after().and_then(|after| self.asleep.get_mut(&after)) {
@@ -208,7 +208,7 @@ impl Successors {
     }
 
     /// Takes out those that a fragment holds. A review could come too late, since the final log forgets ids as they expire.
-    pub fn take_logged(&mut self, fragment: &Fragment) -> Vec<Submission> {
+    pub fn take_logged(&mut self, fragment: &Fragment) -> Vec<Funded> {
         if self.waiting.is_empty() {
             return Vec::new();
         }
@@ -218,7 +218,7 @@ impl Successors {
     }
 
     /// Takes out all that came before `moment`.
-    pub fn take_before(&mut self, moment: Moment) -> Vec<Submission> {
+    pub fn take_before(&mut self, moment: Moment) -> Vec<Funded> {
         let old = self.waiting.iter().take_while(|(_, waiting)| waiting.came_at < moment);
         Vec::from_iter(old.map(|(number, _)| *number)).into_iter().map(|number| self.take(number)).collect()
     }

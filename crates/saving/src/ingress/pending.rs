@@ -18,6 +18,7 @@ use std::{
 };
 
 use foldhash::HashMap;
+use tidewater_fees::{Bytes, Payer};
 use tidewater_rules::{
     Backing, Certificate, Fragment, FragmentId, Hash, Position, Predecessor, Refusal, SignedHeader, Slot, Transaction,
     merkle::Tree,
@@ -29,6 +30,7 @@ use self::{censorship::Appeals, forward::Stream, orphans::Orphans};
 use super::fair_queue::{Clients, Windows};
 use crate::{
     Client, Context, Submission,
+    fees::Funded,
     route::Route,
     window::{SendWindow, Terms},
 };
@@ -68,6 +70,8 @@ struct Item {
     /// It waits only for a checkpoint, since the log has it in this fragment: see [`unvouched`].
     logged_in: Option<FragmentId>,
     client: Client,
+    /// Its bytes are set aside there while it waits.
+    payer: Payer,
     submitted_at: Moment,
     forwarded_at: Moment,
 }
@@ -80,6 +84,7 @@ impl Item {
             is_parked: false,
             logged_in: None,
             client,
+            payer: Payer::Nobody,
             submitted_at,
             forwarded_at: Moment::START,
         }
@@ -293,27 +298,42 @@ impl Outbox {
     }
 
     /// Holds an admitted transaction until the send window covers it, or gives it back if it does now.
-    pub fn hold_unless_covered(&mut self, ctx: &Context, submission: Submission) -> Option<Submission> {
+    pub fn hold_unless_covered(&mut self, ctx: &Context, submission: Funded) -> Option<Funded> {
         self.clients.hold_unless_covered(ctx.now, submission, self.open_send_window(ctx))
     }
 
-    pub fn release_held(&mut self, ctx: &Context) -> Option<Submission> {
+    pub fn release_held(&mut self, ctx: &Context) -> Option<Funded> {
         self.clients.follow_time(ctx.now);
         self.clients.release(self.open_send_window(ctx))
     }
 
     /// For what is in flight or in the log, and so cannot be refused. If it came with an appeal, the submission takes that one's room.
-    pub fn join_or_push(&mut self, ctx: &mut Context, Submission { ticket, client, transaction, .. }: Submission) {
-        if !self.join(ctx, ticket, &transaction.id()) {
-            self.push(ctx, client, Some(ticket), transaction);
+    pub fn join_or_push(&mut self, ctx: &mut Context, submission: Funded) {
+        if self.join(ctx, submission.ticket, &submission.transaction.id()) {
+            ctx.refund(submission);
+        } else {
+            self.push_submission(ctx, submission);
         }
     }
 
+    pub fn push_submission(&mut self, ctx: &Context, Funded { submission, payer }: Funded) {
+        let Submission { ticket, client, transaction, .. } = submission;
+        self.push(ctx, client, Some(ticket), transaction);
+        self.item(self.end() - 1).payer = payer;
+    }
+
+    /// Nothing is set aside for it.
     pub fn push(&mut self, ctx: &Context, client: Client, ticket: Option<Ticket>, transaction: Transaction) {
         self.route.note(ctx.now, transaction.bytes().len());
         let item = self.wait(ctx, self.end(), client, ticket, transaction);
         self.queue.push_back(item);
         self.skip_what_no_leader_needs();
+    }
+
+    /// Sets aside the bytes of an item that must be ordered again, since the fragment that held it has lost.
+    fn fund_again(&mut self, ctx: &mut Context, offset: u64, former: Payer) {
+        let item = self.item(offset);
+        item.payer = ctx.budget.take_again(former, item.transaction.bytes().len());
     }
 
     /// Queues a transaction that the log has in a fragment that may still lose, unless a repeat has done so already.
@@ -394,7 +414,7 @@ impl Outbox {
     /// Marks those of `ids` that are waiting as saved in `fragment`.
     fn save(&mut self, ctx: &mut Context, fragment: FragmentId, first: u32, ids: &[Hash]) -> Answered {
         let mut answered = Answered::default();
-        let (mut measured, mut own_bytes) = (false, 0);
+        let (mut measured, mut own_bytes, mut set_aside) = (false, 0, Bytes::default());
         self.measure_trip(ctx, fragment.position.slot, ids);
         for (id, place) in ids.iter().zip(first..) {
             let Some(offset) = self.waiting.get(id).copied() else { continue };
@@ -409,13 +429,18 @@ impl Outbox {
             }
             self.saved_end = self.saved_end.max(offset + 1);
             let item = self.item(offset);
+            let bytes = item.transaction.bytes().len();
             if item.forwarded_at != Moment::START && !item.is_adopted() {
-                own_bytes += item.transaction.bytes().len() as u64;
+                own_bytes += bytes as u64;
+                set_aside += Bytes::of(item.payer, bytes);
+            } else {
+                ctx.budget.give_back(item.client, item.payer, bytes);
             }
             let state = if item.is_adopted() { State::Done } else { State::Saved(fragment) };
             let tickets = self.resolve(id, state);
             answered.add(place, &self.item(offset).transaction, tickets);
         }
+        ctx.budget.saved(fragment, set_aside);
         if let Some(meter) = ctx.meter.as_mut().filter(|_| own_bytes > 0) {
             meter.saved(ctx.signer.now, fragment, own_bytes);
         }
@@ -468,7 +493,7 @@ impl Outbox {
     }
 
     /// Makes what was saved in a fragment that lost wait again, in its old place, and follows the log beyond its saved part. `seen` must include the log.
-    pub fn recover(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
+    pub fn recover(&mut self, ctx: &mut Context, chain: &Chain, seen: &Seen) {
         if self.saved_in.values().any(|id| has_lost(id, chain, seen)) {
             self.recover_each(ctx, chain, seen);
         }
@@ -476,7 +501,7 @@ impl Outbox {
     }
 
     /// The same, also if the items of one slot lie on several branches.
-    pub fn recover_each(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
+    pub fn recover_each(&mut self, ctx: &mut Context, chain: &Chain, seen: &Seen) {
         let has_lost = |id: &FragmentId| has_lost(id, chain, seen);
         self.orphans.may_be_new = true;
         self.saved_in.clear();
@@ -500,8 +525,9 @@ impl Outbox {
                 // Its user has sent it again.
                 self.item(offset).state = State::Done;
             } else {
-                let client = self.item(offset).client;
+                let Item { client, payer, .. } = *self.item(offset);
                 *self.item(offset) = self.wait(ctx, offset, client, None, transaction);
+                self.fund_again(ctx, offset, payer);
                 self.skip_what_no_leader_needs();
             }
         }
@@ -527,8 +553,30 @@ impl Outbox {
 
     /// Only for what the final log has ruled out.
     fn refuse(&mut self, ctx: &mut Context, id: &Hash, refusal: Refusal) {
-        let tickets = self.resolve(id, State::Done);
+        let tickets = self.give_up(ctx, id);
         ctx.outputs().extend(tickets.map(|ticket| Output::Refused { ticket, refusal }));
+    }
+
+    /// For a gateway whose last slot the log has passed. No leader serves it, so it gives up all that the log does not have.
+    pub fn leave(&mut self, ctx: &mut Context) {
+        let mut offsets = Vec::from_iter(self.waiting.values().copied());
+        offsets.sort_unstable();
+        for offset in offsets {
+            if self.item(offset).logged_in.is_none() {
+                let transaction = self.item(offset).transaction.clone();
+                let tickets = self.give_up(ctx, &transaction.id()).collect();
+                ctx.outputs().push(Output::NoRoom { tickets, transaction });
+            }
+        }
+    }
+
+    /// Ends the wait of a transaction that will not be ordered from here, and gives its tickets.
+    fn give_up(&mut self, ctx: &mut Context, id: &Hash) -> impl Iterator<Item = Ticket> + use<> {
+        if let Some(offset) = self.waiting.get(id).copied() {
+            let item = self.item(offset);
+            ctx.budget.give_back(item.client, item.payer, item.transaction.bytes().len());
+        }
+        self.resolve(id, State::Done)
     }
 
     /// Frees some of the items that are done with. A checkpoint ends a second's worth, and freeing 100,000 at once would

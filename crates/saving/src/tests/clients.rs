@@ -14,9 +14,13 @@ fn submission(client: Client, sender: GatewayId, payload_bytes: usize) -> Submis
     Submission { ticket: 0, client, connection: 0, vouch: Vouch::None, transaction }
 }
 
+fn unfunded(submission: Submission) -> crate::fees::Funded {
+    crate::fees::Funded { submission, payer: tidewater_fees::Payer::Nobody }
+}
+
 /// Says whether it is sent at once.
 fn submit(clients: &mut Clients, submission: &Submission, windows: Windows) -> bool {
-    let covered = clients.hold_unless_covered(Moment::START, submission.clone(), windows);
+    let covered = clients.hold_unless_covered(Moment::START, unfunded(submission.clone()), windows);
     covered.inspect(|sent| clients.sent(sent.client, &sent.transaction)).is_some()
 }
 
@@ -186,7 +190,7 @@ fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
             rig.with(|saving, scope| {
                 saving.submit(
                     scope,
-                    Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction },
+                    unfunded(Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }),
                 )
             });
         }
@@ -215,8 +219,10 @@ fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
     let all = rig.transactions(100, 1_000);
     for transaction in all.iter().cloned() {
         rig.with(|saving, scope| {
-            saving
-                .submit(scope, Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction })
+            saving.submit(
+                scope,
+                unfunded(Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }),
+            )
         });
     }
     grow(&mut rig, 1, 1);
@@ -236,7 +242,7 @@ fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
             rig.with(|saving, scope| {
                 saving.submit(
                     scope,
-                    Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction },
+                    unfunded(Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }),
                 )
             });
         }

@@ -1,6 +1,6 @@
 //! Whose bytes a gateway pays for, and what it forwards for others.
 
-use tidewater_fees::{Meter, Pledge, Total};
+use tidewater_fees::{Funds, Meter, Pledge, Purse, Total};
 
 use super::{appeals::save, *};
 
@@ -110,4 +110,41 @@ fn a_repeat_of_an_appeal_that_the_allowance_does_not_cover_is_answered_and_not_h
     rig.admit(vec![from_stranger(&own), from_stranger(&appealed)]);
     assert_eq!(without_room(&mut rig), [1]);
     assert_eq!([&own, &appealed].map(|transaction| rig.saving.holds(transaction.into())), [true, false]);
+}
+
+#[test]
+fn what_is_refused_after_a_wait_gives_its_bytes_back() {
+    for client in [Client::Address(0), CLIENT] {
+        let mut rig = charged();
+        let purse = Purse { gateway: rig.me, staker: rig.me, available: 350_000 };
+        rig.base.ctx.saving.hear_funds(Arc::new(Funds { price: 1 << 20, open_from: Slot(0), purses: vec![purse] }));
+        let after = Some((&rig.transactions(1, 0)[0]).into());
+        for nonce in 0..10 {
+            let chain = rig.base.ctx.schedule.chain();
+            let orphan = Transaction::sign_after(chain, &key(50), nonce, Slot(9), after, &[0; 100_000]).unwrap();
+            rig.admit(vec![Submission { client, ..from_stranger(&orphan) }]);
+            assert!(rig.base.ctx.saving.budget.unsaved_bytes() > 100_000);
+            rig.base.ctx.now += 600 * MS;
+            rig.admit(Vec::new());
+            let answer = rig.base.ctx.outputs().pop();
+            assert!(matches!(answer, Some(Output::Refused { refusal: Refusal::PredecessorMissing, .. })), "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_is_shut_out_repeats_its_last_total_of_that_leaders_earlier_turn() {
+    let mut rig = charged();
+    let schedule = rig.base.ctx.schedule.clone();
+    let next_turn = (2..).map(Slot).find(|slot| schedule.duty(*slot).unwrap().leader == rig.leader).unwrap();
+    let (fragment, ctx) = (rig.base.chain.held_id(), &mut rig.base.ctx.saving);
+    ctx.meter.as_mut().unwrap().saved(Moment::START, fragment, 1_000);
+    ctx.pass_totals_on(true);
+    let bytes = |message| if let Message::Total(signed) = message { Some(signed.total.bytes) } else { None };
+    assert_eq!(Vec::from_iter(rig.sent().filter_map(bytes)), [1_000]);
+    let repeated = [Slot(2), next_turn, next_turn].map(|slot| {
+        rig.base.ctx.saving.repeat_totals(slot);
+        Vec::from_iter(rig.sent_to_all().into_iter().filter_map(bytes))
+    });
+    assert_eq!(repeated, [vec![], vec![1_000], vec![]]);
 }

@@ -21,7 +21,9 @@ fn a_short_campaign_of_each_mix_keeps_every_promise() {
     for (mix, runs) in [(Mix::Crashes, 48), (Mix::Liars, 48), (Mix::Losses, 16)] {
         let campaign = Campaign::run(0..runs, |seed| Plan::of(seed, mix));
         assert!(campaign.failures.is_empty(), "{mix:?}: {campaign}");
-        assert!(campaign.counts.contains_key("ledger height raised"), "{mix:?}: {campaign}");
+        for path in ["ledger height raised", "strangers' bytes", "bill compared"] {
+            assert!(campaign.counts.contains_key(path), "{mix:?}: {campaign}");
+        }
         assert!(campaign.counts.contains_key("takeover across a change of rules"), "{mix:?}: {campaign}");
     }
 }

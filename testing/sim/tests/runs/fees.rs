@@ -1,6 +1,6 @@
 //! Fees. Every run on the newest rules has them, and is judged by their invariants.
 
-use tidewater_sim::{Action::*, Lie as L, Mix, Plan, Target::*};
+use tidewater_sim::{Action::*, Lie as L, Mix, Outcome, Plan, Target::*};
 
 use crate::{count, duty, each_seed, longest_gap, seeds_with, short};
 
@@ -105,4 +105,58 @@ fn what_a_leaver_has_paid_still_covers_what_the_others_have_earned() {
         )
     });
     assert!(count(&outcomes, "new id") == 1 && count(&outcomes, "fees earned") > 0, "{outcomes:?}");
+}
+
+/// Strangers send gateway 1 several times its allowance.
+fn crowded(seed: u64, gateways: usize, heal_ms: u64) -> Plan {
+    let users = Plan { has_strangers: true, busiest: Some(1), bursts_per_s: 20, ..Plan::calm(seed, gateways) };
+    Plan { payload_bytes: 4_000, has_balances: false, heal_ms, ..users }
+}
+
+fn assert_crowded(outcomes: &[Outcome]) {
+    for outcome in outcomes.chunks(1) {
+        assert!(count(outcome, "allowance spent") > 100 && count(outcome, "strangers' bytes") > 350_000, "{outcome:?}");
+    }
+}
+
+#[test]
+fn strangers_get_the_whole_allowance_and_no_more() {
+    let outcomes = each_seed(2, |seed| crowded(seed, 8, 30_000));
+    let whole = 2 * (12 + 30) * (16 << 10);
+    assert!(
+        count(&outcomes, "strangers' bytes") > whole * 9 / 10 && count(&outcomes, "bill compared") > 40,
+        "{outcomes:?}"
+    );
+}
+
+#[test]
+fn a_restart_gives_strangers_no_new_allowance() {
+    assert_crowded(&each_seed(6, |seed| {
+        let stop = [PowerLoss, Rollback(3_000), Wipe][seed as usize % 3];
+        crowded(seed, 8, 22_000).with(7_000, Hosts(&[1]), stop, Some(300)).with(
+            14_000,
+            Hosts(&[1]),
+            PowerLoss,
+            Some(50),
+        )
+    }));
+}
+
+#[test]
+fn what_strangers_send_in_a_stall_costs_nothing() {
+    let plan = |seed| crowded(seed, 16, 32_000).with(4_500, Witnesses(5), Pause, Some(24_000));
+    let mut seeds = seeds_with(plan, |schedule| !duty(schedule, 2).involves(1));
+    let seeds = [seeds.next().unwrap(), seeds.next().unwrap()];
+    let outcomes = each_seed(2, |n| plan(seeds[n as usize]));
+    assert_crowded(&outcomes);
+    assert!(longest_gap(&outcomes) > 20_000);
+}
+
+#[test]
+fn no_leader_pays_for_a_leavers_bytes() {
+    let outcomes = each_seed(3, |seed| {
+        let plan = Plan { epoch_slots: 2, lookahead_slots: 4, heal_ms: 20_000, ..Plan::calm(seed, 9) };
+        Plan { busiest: Some(8), bursts_per_s: 50, ..plan }.with(1_000, Hosts(&[8]), Leave, None)
+    });
+    assert_eq!((count(&outcomes, "set change"), count(&outcomes, "bytes billed to an honest leader")), (3, 0));
 }

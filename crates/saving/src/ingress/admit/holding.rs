@@ -6,7 +6,7 @@
 use tidewater_rules::{Predecessor, Refusal};
 
 use super::STALLED;
-use crate::{Client, Saving, Scope, Submission, Vouch};
+use crate::{Client, Saving, Scope, Submission, Vouch, fees::Funded};
 use tidewater_messages::Output;
 use tidewater_time::Span;
 
@@ -34,9 +34,12 @@ impl Saving {
 
     /// Takes an admitted submission, if the gateway can afford it.
     pub(super) fn take(&mut self, scope: &mut Scope, submission: Submission, hurries: bool) {
-        if !scope.ctx.affords(&submission) {
-            return self.turn_away(scope, submission, super::unless_in_doubt(scope, Refusal::AllowanceSpent));
-        }
+        let submission = match scope.ctx.fund(submission) {
+            Ok(funded) => funded,
+            Err(unfunded) => {
+                return self.turn_away(scope, unfunded, super::unless_in_doubt(scope, Refusal::AllowanceSpent));
+            }
+        };
         let after = submission.transaction.fields().after();
         let predecessor = after.map_or(Whereabouts::Ahead, |after| self.whereabouts(scope, submission.client, after));
         if hurries {
@@ -47,7 +50,7 @@ impl Saving {
             self.successors.add(scope.ctx.now, submission);
         } else {
             let refusal = if predecessor == Whereabouts::Absent { self.why_absent(scope) } else { Refusal::Overloaded };
-            self.note_refusal(scope, &submission, refusal);
+            let submission = self.release(scope, submission, refusal);
             self.turn_away(scope, submission, super::unless_in_doubt(scope, refusal));
         }
         self.release_successors(scope);
@@ -71,7 +74,7 @@ impl Saving {
     }
 
     /// Holds a submission in its client's queue until the send window covers it.
-    pub(crate) fn submit(&mut self, scope: &mut Scope, submission: Submission) {
+    pub(crate) fn submit(&mut self, scope: &mut Scope, submission: Funded) {
         self.successors.wake_own(&submission);
         if let Some(covered) = self.outbox.hold_unless_covered(scope.ctx, submission) {
             self.enqueue(scope, covered);
@@ -79,13 +82,13 @@ impl Saving {
     }
 
     /// Forwards a submission that the send window covers, unless its predecessor has dropped out meanwhile.
-    fn enqueue(&mut self, scope: &mut Scope, submission: Submission) {
+    fn enqueue(&mut self, scope: &mut Scope, submission: Funded) {
         let after = submission.transaction.fields().after();
         if after.is_some_and(|after| !self.outbox.leads_up_to(after, scope.chain, &self.seen)) {
             return self.refuse_held(scope, submission, self.why_absent(scope));
         }
         self.successors.wake(&submission.transaction);
-        self.outbox.push(scope.ctx, submission.client, Some(submission.ticket), submission.transaction);
+        self.outbox.push_submission(scope.ctx, submission);
     }
 
     fn whereabouts(&mut self, scope: &Scope, client: Client, after: Predecessor) -> Whereabouts {
@@ -139,15 +142,17 @@ impl Saving {
         }
     }
 
-    fn note_refusal(&mut self, scope: &Scope, submission: &Submission, refusal: Refusal) {
+    /// Lets go of one that is about to be refused.
+    fn release(&mut self, scope: &mut Scope, submission: Funded, refusal: Refusal) -> Submission {
         if refusal == Refusal::Overloaded {
             self.refused.insert(scope.ctx.now, &submission.transaction.id());
         }
+        scope.ctx.refund(submission)
     }
 
-    fn refuse_held(&mut self, scope: &mut Scope, submission: Submission, refusal: Refusal) {
-        self.note_refusal(scope, &submission, refusal);
+    fn refuse_held(&mut self, scope: &mut Scope, submission: Funded, refusal: Refusal) {
+        let ticket = self.release(scope, submission, refusal).ticket;
         let refusal = super::unless_in_doubt(scope, refusal);
-        scope.ctx.outputs().push(Output::Refused { ticket: submission.ticket, refusal });
+        scope.ctx.outputs().push(Output::Refused { ticket, refusal });
     }
 }

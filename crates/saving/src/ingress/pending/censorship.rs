@@ -108,6 +108,7 @@ impl Outbox {
             let is_worth_it = overdue.is_some() || self.starved_for(ctx).min(growing_for) > wait;
             self.appeals.next_at = ctx.now + if is_worth_it { spacing(bytes) } else { SPACING };
             if is_worth_it && !entries.is_empty() {
+                ctx.repeat_totals(slot);
                 ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, ctx.appeal(slot, entries));
             }
         }

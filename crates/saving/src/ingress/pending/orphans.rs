@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use tidewater_fees::Payer;
 use tidewater_rules::{Predecessor, Refusal, Slot, Transaction};
 use tidewater_safety::{Chain, Loser, Seen};
 
@@ -113,7 +114,7 @@ impl Outbox {
     }
 
     /// Queues the predecessors that orphans have lost with `losers`. The orphans must have been reviewed.
-    pub fn rescue_predecessors(&mut self, ctx: &Context, chain: &Chain, seen: &Seen, losers: &[Loser]) {
+    pub fn rescue_predecessors(&mut self, ctx: &mut Context, chain: &Chain, seen: &Seen, losers: &[Loser]) {
         if losers.is_empty() {
             return;
         }
@@ -132,6 +133,7 @@ impl Outbox {
                 // One that came with an appeal would go to the running leader only.
                 self.drop_adopted(&transaction.id());
                 self.push(ctx, STRANGERS, None, transaction);
+                self.fund_again(ctx, self.end() - 1, Payer::Nobody);
             }
         }
         let parked = std::mem::take(&mut self.orphans.parked);
