@@ -8,7 +8,7 @@ use std::{
 use tidewater_rules::{Fees, Fragment, FragmentId, GatewayId, Hash, MAX_PAYLOAD_BYTES, Schedule, Slot};
 use tidewater_time::Moment;
 
-use crate::{Covers, Funds, HEEDED_BYTES_PER_S, Pledge, SignedTotal, Total, fees_of, has_left};
+use crate::{Covers, Funds, HEEDED_BYTES_PER_S, Pledge, SignedTotal, Total, fees_of};
 
 /// What one gateway may leave unsigned with one leader, over all its turns. That is twice the largest send window, and a
 /// total leaves with the batches that its bytes have made room for. So an honest gateway meets it only with all that it may
@@ -33,8 +33,6 @@ struct Account {
 struct Turn {
     fees: Fees,
     began_at: Moment,
-    /// The gateways that [cannot sign](has_left) for it.
-    leavers: BTreeSet<GatewayId>,
     /// What each gateway has in the fragments that are not saved.
     unsaved: BTreeMap<FragmentId, Vec<(GatewayId, u64)>>,
     /// The slot's bytes through each saved fragment with entries, and through the last.
@@ -109,13 +107,12 @@ impl Collector {
             self.forgive(gateway, bytes);
         }
         let (unsaved, saved, accounts, appeals, heeded) = Default::default();
-        self.barred = schedule.epochs().flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
-        let leavers = self.barred.iter().copied().filter(|id| has_left(schedule, *id, slot)).collect();
-        let turn = Turn { fees, began_at: now, leavers, unsaved, saved, saved_bytes: 0, accounts, appeals, heeded };
-        self.turns.insert(slot, turn);
+        self.turns
+            .insert(slot, Turn { fees, began_at: now, unsaved, saved, saved_bytes: 0, accounts, appeals, heeded });
         if self.turns.len() > KEPT_TURNS {
             self.turns.pop_first();
         }
+        self.barred = schedule.epochs().flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
     }
 
     fn forgive(&mut self, gateway: GatewayId, bytes: u64) {
@@ -203,8 +200,7 @@ impl Collector {
                 let cannot_pay = |funds: &Arc<Funds>| {
                     ordered.saturating_sub(free_bytes) > Fees::bytes_for(funds.of(gateway), funds.price)
                 };
-                turn.leavers.contains(&gateway)
-                    || self.owed.get(&staker(&self.funds, gateway)).is_some_and(|owed| *owed >= MARGIN_BYTES)
+                self.owed.get(&staker(&self.funds, gateway)).is_some_and(|owed| *owed >= MARGIN_BYTES)
                     || self.funds.as_ref().is_some_and(cannot_pay)
             });
         }

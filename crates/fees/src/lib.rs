@@ -27,7 +27,7 @@ pub use self::{
     funds::{Funds, Purse},
     meter::Meter,
     pledge::{APPEAL_BYTES, HEEDED_BYTES_PER_S, Pledge},
-    total::{Covers, MAX_TOTALS, SignedTotal, Total, WaitingTotals, has_left},
+    total::{Covers, LEAVER_RULES, MAX_TOTALS, SignedTotal, Total, WaitingTotals, has_left},
 };
 
 /// The fees of a slot, if it is scheduled and has any.

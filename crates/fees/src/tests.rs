@@ -8,7 +8,9 @@ use tidewater_rules::{
 };
 use tidewater_time::{Moment, Span};
 
-use crate::{Collector, Covers, Funds, MARGIN_BYTES, Meter, Pledge, Purse, SignedTotal, Total, WaitingTotals};
+use crate::{
+    Collector, Covers, Funds, LEAVER_RULES, MARGIN_BYTES, Meter, Pledge, Purse, SignedTotal, Total, WaitingTotals,
+};
 
 const SLOT: Slot = Slot(0);
 const NOW: Moment = Moment::from_ms(60_000);
@@ -166,18 +168,18 @@ fn totals_are_signed_twice_a_second_or_sooner_for_many_bytes_or_a_stop() {
 }
 
 #[test]
-fn a_leader_serves_no_gateway_that_cannot_sign_for_its_slot() {
-    let (mut schedule, mut collector) = (schedule(), Collector::default());
-    let mut next = schedule.genesis().first_epoch();
-    (next.number, next.first_slot, next.end_slot) = (1, next.end_slot, next.end_slot + 10);
-    next.members.remove(1);
-    let first_slot = next.first_slot;
-    schedule.insert(next);
-    let barred = [first_slot.saturating_sub(1), first_slot].map(|slot| {
-        collector.begin(NOW, &schedule, slot);
-        Vec::from_iter(collector.barred(NOW).iter().copied())
+fn a_leaver_can_sign_for_as_long_as_what_it_took_is_valid() {
+    let slots_after = [LEAVER_RULES - 1, LEAVER_RULES].map(|version| {
+        let mut schedule = Schedule::new(Genesis { version, ..schedule().genesis().clone() });
+        let mut next = schedule.genesis().first_epoch();
+        (next.number, next.first_slot, next.end_slot) = (1, next.end_slot, next.end_slot + 100);
+        next.members.remove(1);
+        let slots = next.first_slot.until(next.end_slot);
+        schedule.insert(next);
+        let total = |slot| Total { gateway: 1, slot, covers: Covers::Fragment(Hash::ZERO), bytes: 1 };
+        slots.filter(|slot| total(*slot).signer(&schedule).is_ok()).count() as u64
     });
-    assert_eq!(barred, [vec![], vec![1]]);
+    assert_eq!(slots_after, [0, tidewater_rules::VALIDITY_SLOTS]);
 }
 
 /// The forwarder has no balance, and the liars never sign a total.

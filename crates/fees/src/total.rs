@@ -5,9 +5,12 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{
-    Batch, ChainId, GatewayId, Hash, Invalid, PublicKey, Purpose, Schedule, SecretKey, Signature, Slot, Verify,
+    Batch, ChainId, GatewayId, Hash, Invalid, PublicKey, Purpose, Schedule, SecretKey, Signature, Slot, VALIDITY_SLOTS,
+    Verify,
 };
 
+/// The first version of the rules in which a gateway can sign for the first slots after it has left.
+pub const LEAVER_RULES: u32 = 8;
 /// The most totals in one request.
 pub const MAX_TOTALS: usize = 1_024;
 /// A node keeps so many for the ledger, which is over four hours' worth.
@@ -37,15 +40,15 @@ pub struct SignedTotal {
     pub signature: Signature,
 }
 
-/// A gateway serves users from the time that an epoch names it, so it may sign for the slots before its own.
-fn signer(schedule: &Schedule, gateway: GatewayId, slot: Slot) -> Option<PublicKey> {
+/// A gateway's key, if it is in the set of `slot` or a later one.
+fn key_from(schedule: &Schedule, gateway: GatewayId, slot: Slot) -> Option<PublicKey> {
     let mut epochs = schedule.epochs().rev().take_while(|epoch| epoch.end_slot > slot);
     epochs.find_map(|epoch| epoch.member(gateway)).map(|member| member.key)
 }
 
-/// Whether a gateway has left the set by `slot`. It cannot sign for that slot's bytes, so it must bring none.
+/// Whether a gateway has left the set by `slot`.
 pub fn has_left(schedule: &Schedule, gateway: GatewayId, slot: Slot) -> bool {
-    slot < schedule.end_slot() && signer(schedule, gateway, slot).is_none()
+    slot < schedule.end_slot() && key_from(schedule, gateway, slot).is_none()
 }
 
 impl Total {
@@ -53,8 +56,12 @@ impl Total {
         Hash::tagged("total", self)
     }
 
+    /// A gateway serves users from the time that an epoch names it, so it may sign for the slots before its own. One that has left
+    /// still has ordered what it took before, so it may sign for as long as that is valid.
     pub fn signer(&self, schedule: &Schedule) -> Result<PublicKey, Invalid> {
-        signer(schedule, self.gateway, self.slot).ok_or(Invalid::WrongSigner(self.gateway))
+        let has_grace = schedule.rules(self.slot).is_ok_and(|rules| rules >= LEAVER_RULES);
+        let from = self.slot.saturating_sub(if has_grace { VALIDITY_SLOTS } else { 0 });
+        key_from(schedule, self.gateway, from).ok_or(Invalid::WrongSigner(self.gateway))
     }
 
     /// Of the totals with one key, only the highest counts.

@@ -121,7 +121,10 @@ impl Bills {
 
     /// Whether an open bill may yet charge this gateway, so that its registration has to stay.
     pub fn locks(&self, gateway: &Gateway) -> bool {
-        self.0.front().is_some_and(|oldest| oldest.slot < gateway.end_slot)
+        let id = &gateway.member.id;
+        // It may have signed for a few slots after its last.
+        let has_signed = |bill: &Arc<Bill>| bill.totals.contains_key(id) || bill.appeals.contains_key(id);
+        self.0.front().is_some_and(|oldest| oldest.slot < gateway.end_slot) || self.0.iter().any(has_signed)
     }
 
     /// Within so many blocks, the bills of all settled slots have closed.

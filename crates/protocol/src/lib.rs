@@ -24,6 +24,8 @@ pub use tidewater_messages::{
     Promised, ShardList, Share, Ticket, check, checksum,
 };
 pub use tidewater_safety::{Dropped, MAX_UNFINAL_FRAGMENTS, RecentIds, VoidSlotReport};
-pub use tidewater_saving::{Client, Loss, NetEstimate, Placed, Submission, Vouch, code_for_witnesses};
+pub use tidewater_saving::{
+    Client, Loss, NetEstimate, Placed, Submission, URGENT_BYTES_PER_S, Vouch, code_for_witnesses,
+};
 pub use tidewater_time::{Moment, Span};
 pub use unready::UnreadyReason;

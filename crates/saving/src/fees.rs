@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use tidewater_fees::{Funds, Payer, fees_of, has_left};
+use tidewater_fees::{Funds, Payer, fees_of};
 use tidewater_messages::{Delivery, Message, Output};
 use tidewater_rules::{Entries, Slot};
 
@@ -42,11 +42,6 @@ impl Context {
     pub(crate) fn refund(&mut self, Funded { submission, payer }: Funded) -> Submission {
         self.budget.give_back(submission.client, payer, submission.transaction.bytes().len());
         submission
-    }
-
-    /// Whether this gateway [may bring no bytes](has_left) in `slot`.
-    pub fn has_left(&self, slot: Slot) -> bool {
-        self.me.is_some_and(|me| has_left(&self.schedule, me, slot))
     }
 
     /// The leader of `slot` serves it no more, perhaps for want of a total that was lost.

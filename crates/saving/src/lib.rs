@@ -45,6 +45,7 @@ pub use self::{
     estimate::{Loss, NetEstimate},
     ingress::{
         admit::is_leaving,
+        fair_queue::URGENT_BYTES_PER_S,
         submission::{Client, Placed, Submission, Vouch},
     },
     interface::{BEHIND, GAP_WAIT, Opened, Peers, Progress, REORDER_WAIT, Scope, View, Want},

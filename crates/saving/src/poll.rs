@@ -27,9 +27,6 @@ impl Saving {
     pub fn begin_turn(&mut self, scope: &mut Scope) {
         self.receipts.time_saving(scope);
         self.release_held(scope);
-        if scope.ctx.has_left(scope.chain.held().header.slot) {
-            self.outbox.leave(scope.ctx);
-        }
         if scope.view.is_serving && scope.view.is_current {
             scope.ctx.budget.begin_serving(scope.view.clock_ms);
         }
@@ -102,8 +99,7 @@ impl Saving {
         let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2;
         let next = Some(permit.bound()).filter(|next| *next > running && (closed || ending) && !holds_back);
         let is_open = !(chain.best().header.closing || is_abandoned);
-        let [running, next] = [is_open.then_some(running), next].map(|slot| slot.filter(|slot| !ctx.has_left(*slot)));
-        self.outbox.forward(ctx, running, next, leaving);
+        self.outbox.forward(ctx, is_open.then_some(running), next, leaving);
     }
 
     fn propose(&mut self, scope: &mut Scope, permit: Permit) {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use tidewater_inbox::{BILL_BLOCKS, Command, Covers, Page, Query, Request, SignedTotal, State, Tab, WaitingTotals};
-use tidewater_protocol::{Input, Machine, Message, PooledBatch};
+use tidewater_protocol::{Input, Machine, Message, Output, PooledBatch};
 use tidewater_rules::{GatewayId, Genesis, Hash, MONEY_RULES, Slot};
 
 use crate::{Plan, world::World};
@@ -104,11 +104,24 @@ impl World<'_> {
         }
     }
 
+    /// A gateway that stops signs at once for what it has just seen saved.
+    fn sign_the_rest(&mut self, index: usize) {
+        let (now, host) = (self.hosts[index].now(self.time), &mut self.hosts[index]);
+        let Some(process) = host.process.as_mut().filter(|_| !host.lied) else { return };
+        process.machine.handle(now, Input::Drain);
+        for output in process.machine.poll(now) {
+            if let Output::Total(total) = output {
+                self.keep_total(index, total);
+            }
+        }
+    }
+
     /// Closes the bills of the settled slots in a copy of the ledger, and checks them against the log.
     pub fn judge_fees(&mut self) {
-        // The totals of the last slots may not be signed yet.
-        let signed_below = self.ledger.state.tip().slot.saturating_sub(1);
-        (0..self.hosts.len()).for_each(|index| self.compare_bills(index, signed_below));
+        for index in 0..self.hosts.len() {
+            self.sign_the_rest(index);
+            self.compare_bills(index, self.ledger.state.tip().slot);
+        }
         self.judge_allowances();
         let (mut state, genesis) = (self.ledger.state.clone(), self.ledger.schedule.genesis());
         let totals = Vec::from_iter(self.till.waiting.values().flat_map(|(_, waiting)| waiting.due(state.tip().slot)));

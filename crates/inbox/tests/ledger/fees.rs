@@ -276,6 +276,22 @@ fn a_leader_that_floods_with_no_balance_has_to_leave_and_pays_from_its_stake() {
 }
 
 #[test]
+fn a_leaver_pays_for_what_it_signs_after_its_last_slot_before_it_gets_its_stake() {
+    let mut world = charging();
+    world.order(0, Action::Leave).unwrap();
+    world.run_until(|world| world.entry(0).unwrap().unlock_height.is_some());
+    world.run(10);
+    let late = world.bill(FREE + MIB);
+    world.hand_in(late).unwrap();
+    while world.order(0, Action::Withdraw).is_err() {
+        world.run_blocks(1);
+    }
+    assert_eq!(world.state.balance(&public(0)), STAKE - FEES.least_price);
+    world.close_bills();
+    assert_eq!(world.tab(world.leader(late.slot)).brought_bytes, 0);
+}
+
+#[test]
 fn a_signer_that_is_slashed_leaves_the_leader_only_what_is_beyond_its_credit() {
     let mut world = World::new(9).with_money(money(Fees { least_price: 12_500, most_price: 12_500, ..FEES }));
     world.run(8);

@@ -4,7 +4,7 @@ mod holding;
 
 use std::sync::Arc;
 
-use tidewater_fees::{Payer, Pledge, fees_of};
+use tidewater_fees::{Payer, Pledge, fees_of, has_left};
 use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Predecessor, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
 use super::fair_queue::{Service, Usage, Windows};
@@ -267,7 +267,7 @@ fn coming_slot(ctx: &Context, chain: &Chain, view: View) -> Slot {
 
 /// Whether the gateway is too near the end of its last slot to take transactions, or past it.
 pub fn is_leaving(ctx: &Context, chain: &Chain, view: View) -> bool {
-    ctx.has_left(coming_slot(ctx, chain, view))
+    ctx.me.is_some_and(|me| has_left(&ctx.schedule, me, coming_slot(ctx, chain, view)))
 }
 
 /// It gives no other reason for what it may have answered as saved. Until it has been ready, the API says "unknown" for this one.

@@ -26,7 +26,7 @@ pub(crate) const MAX_SOJOURN: Span = Span::from_ms(1_000);
 const SMALL: usize = 16;
 
 /// How much may pass the queues as urgent, and for how long that is saved up. It is about 700 cancels a second.
-const URGENT_BYTES_PER_S: u64 = 128 << 10;
+pub const URGENT_BYTES_PER_S: u64 = 128 << 10;
 const URGENT_BURST: Span = Span::from_ms(500);
 
 /// An address's window is its rate for a trip, and for this long at least.

@@ -553,30 +553,12 @@ impl Outbox {
 
     /// Only for what the final log has ruled out.
     fn refuse(&mut self, ctx: &mut Context, id: &Hash, refusal: Refusal) {
-        let tickets = self.give_up(ctx, id);
-        ctx.outputs().extend(tickets.map(|ticket| Output::Refused { ticket, refusal }));
-    }
-
-    /// For a gateway whose last slot the log has passed. No leader serves it, so it gives up all that the log does not have.
-    pub fn leave(&mut self, ctx: &mut Context) {
-        let mut offsets = Vec::from_iter(self.waiting.values().copied());
-        offsets.sort_unstable();
-        for offset in offsets {
-            if self.item(offset).logged_in.is_none() {
-                let transaction = self.item(offset).transaction.clone();
-                let tickets = self.give_up(ctx, &transaction.id()).collect();
-                ctx.outputs().push(Output::NoRoom { tickets, transaction });
-            }
-        }
-    }
-
-    /// Ends the wait of a transaction that will not be ordered from here, and gives its tickets.
-    fn give_up(&mut self, ctx: &mut Context, id: &Hash) -> impl Iterator<Item = Ticket> + use<> {
         if let Some(offset) = self.waiting.get(id).copied() {
             let item = self.item(offset);
             ctx.budget.give_back(item.client, item.payer, item.transaction.bytes().len());
         }
-        self.resolve(id, State::Done)
+        let tickets = self.resolve(id, State::Done);
+        ctx.outputs().extend(tickets.map(|ticket| Output::Refused { ticket, refusal }));
     }
 
     /// Frees some of the items that are done with. A checkpoint ends a second's worth, and freeing 100,000 at once would

@@ -154,9 +154,10 @@ fn what_strangers_send_in_a_stall_costs_nothing() {
 
 #[test]
 fn no_leader_pays_for_a_leavers_bytes() {
-    let outcomes = each_seed(3, |seed| {
-        let plan = Plan { epoch_slots: 2, lookahead_slots: 4, heal_ms: 20_000, ..Plan::calm(seed, 9) };
+    let outcomes = each_seed(4, |seed| {
+        let version = tidewater_fees::LEAVER_RULES - seed as u32 % 2;
+        let plan = Plan { version, epoch_slots: 2, lookahead_slots: 4, heal_ms: 20_000, ..Plan::calm(seed, 9) };
         Plan { busiest: Some(8), bursts_per_s: 50, ..plan }.with(1_000, Hosts(&[8]), Leave, None)
     });
-    assert_eq!((count(&outcomes, "set change"), count(&outcomes, "bytes billed to an honest leader")), (3, 0));
+    assert_eq!((count(&outcomes, "set change"), count(&outcomes, "bytes billed to an honest leader")), (4, 0));
 }
