@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result};
 use tidewater_protocol::{Client, Input, LedgerWord, Machine, Now, Output, Span, Status, Ticket};
 use tidewater_rules::{
-    ArmVote, GatewayId, Position, Predecessor, PublicKey, Record, Refusal, Schedule, Slot, Transaction,
+    ArmVote, Board, GatewayId, Holdings, Position, Predecessor, PublicKey, Record, Refusal, Schedule, Slot, Transaction,
 };
 
 use crate::WrapMachine;
@@ -217,6 +217,10 @@ impl Machine for Marked {
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
         self.inner.dropped_arms(slot)
+    }
+
+    fn holdings(&self, now: Now, board: &Board) -> Holdings {
+        self.inner.holdings(now, board)
     }
 }
 
