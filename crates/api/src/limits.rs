@@ -10,6 +10,7 @@ use crate::addresses::{AddressRange, is_listed};
 /// Where `deploy/nginx.conf` calls from. A proxy that nobody has set up to name its clients calls from 127.0.0.1, and passes
 /// on whatever they claim, so that address is not believed.
 const SHIPPED_PROXY: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 74, 1));
+const LOOPBACK: [IpAddr; 2] = [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
 /// A request with one of these has come through a proxy.
 const PROXY_HEADERS: [&str; 4] = ["x-forwarded-for", "forwarded", "x-real-ip", "via"];
 
@@ -59,8 +60,7 @@ fn is_shipped_proxy(proxies: &[AddressRange]) -> bool {
 impl Limits {
     /// For a devnet or a test, where one program on the node's machine stands for many users.
     pub fn trusting_loopback() -> Limits {
-        let loopback: [IpAddr; 2] = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
-        Limits { trusted: loopback.map(AddressRange::from).into(), ..Limits::default() }
+        Limits { trusted: LOOPBACK.map(AddressRange::from).into(), ..Limits::default() }
     }
 
     pub(crate) fn trusts(&self, address: IpAddr) -> bool {
@@ -74,9 +74,22 @@ impl Limits {
 
     /// The metrics tell an attacker how near each limit is, so they go only to a listed `caller` that asks for itself.
     pub(crate) fn shows_metrics(&self, caller: IpAddr, headers: &HeaderMap) -> bool {
-        (self.trusts(caller) || is_listed(&self.monitors, caller))
-            && !PROXY_HEADERS.iter().any(|name| headers.contains_key(*name))
+        (self.trusts(caller) || is_listed(&self.monitors, caller)) && !is_from_proxy(headers)
     }
+
+    /// Says so if it trusts an address that programs on this machine call from unless they are told otherwise. A proxy there
+    /// that adds no header cannot be told from an application.
+    pub fn warning(&self) -> Option<String> {
+        let address = LOOPBACK.into_iter().find(|address| self.trusts(*address))?;
+        Some(format!(
+            "api.limits.trusted has {address}, so whoever calls through a tunnel or a bare proxy on this machine has no limits, \
+             reads the metrics and spends a gateway's balance"
+        ))
+    }
+}
+
+pub(crate) fn is_from_proxy(headers: &HeaderMap) -> bool {
+    PROXY_HEADERS.iter().any(|name| headers.contains_key(*name))
 }
 
 impl Default for Limits {

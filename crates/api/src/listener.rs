@@ -41,6 +41,7 @@ use crate::{
     http,
     http_socket::{HttpSocket, SlowHead},
     jsonrpc,
+    limits::is_from_proxy,
     quota::{Quota, Resource, new_client_number},
     server::Server,
 };
@@ -107,6 +108,7 @@ pub fn serve(
     backend: Arc<dyn Backend>,
     answers: Answers,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
+    limits.warning().inspect(|warning| tracing::warn!("{warning}"));
     let server = Arc::new(Server::new(identity, limits, admission, backend, answers)?);
     let relieved = server.clone();
     tokio::spawn(async move { relieved.connections.relieve(&relieved.quotas).await });
@@ -215,7 +217,11 @@ async fn converse(socket: TcpStream, peer: Peer, router: Router, keep_alive: boo
         socket.await_head(false);
         let forwarded = request.headers().get_all("x-forwarded-for").into_iter();
         // A user may have put any bytes before what the proxy appended.
-        let quota = peer.quotas.behind(peer.caller, forwarded.map(|value| last_text(value.as_bytes())));
+        let quota = peer.quotas.behind(
+            peer.caller,
+            forwarded.map(|value| last_text(value.as_bytes())),
+            is_from_proxy(request.headers()),
+        );
         peer.connection.forward_for((!Arc::ptr_eq(&quota, &peer.quota)).then(|| quota.clone()));
         request.extensions_mut().insert(Peer { quota: quota.clone(), ..peer.clone() });
         let (mut router, socket, is_refused) = (router.clone(), &socket, &is_refused);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_client::wire::{At, Cause, RpcError, fits_a_claim};
-use tidewater_protocol::{Client, Submission, Ticket, Vouch};
+use tidewater_protocol::{Submission, Ticket, Vouch};
 use tidewater_rules::{Level, Promise, Refusal, Transaction};
 use tokio::{
     sync::mpsc,
@@ -24,17 +24,17 @@ use crate::{
 /// An arrival up to this size is checked where it was read, which holds that thread for under a millisecond.
 const INLINE_COUNT: usize = 32;
 const INLINE_BYTES: usize = 256 * 1024;
+/// An arrival of a few cancels may be urgent, whatever else its connection brings. A proxy's brings many users'.
 const BRIEF_BYTES: usize = 2_048;
 /// A bad signature costs as much to find as this many good ones do to check.
 const BAD_SIGNATURE_COST: u64 = 16;
 
 fn is_small(transactions: &[Transaction]) -> bool {
-    transactions.len() <= INLINE_COUNT && transactions.iter().map(|t| t.bytes().len()).sum::<usize>() <= INLINE_BYTES
+    transactions.len() <= INLINE_COUNT && size(transactions) <= INLINE_BYTES
 }
 
-/// Whether it is no more than a few cancels.
-fn is_brief(transactions: &[Transaction]) -> bool {
-    transactions.iter().map(|transaction| transaction.bytes().len()).sum::<usize>() <= BRIEF_BYTES
+fn size(transactions: &[Transaction]) -> usize {
+    transactions.iter().map(|transaction| transaction.bytes().len()).sum()
 }
 
 fn take_out<T>(items: &mut Vec<T>, refused: &[(usize, Refusal)]) -> impl Iterator<Item = T> {
@@ -95,16 +95,19 @@ impl Server {
     /// Takes out those of one client's submissions that the node has no room for, before anything is spent on them.
     pub fn screen<T>(
         &self,
-        client: Client,
+        peer: &Peer,
         owners: &mut Vec<T>,
         transactions: &mut Vec<Transaction>,
     ) -> Vec<(T, Refusal)> {
-        // Only the admission service can tell whether one is urgent, and so has room where others have none.
-        let may_be_urgent = self.admission.is_some() && is_brief(transactions);
-        if transactions.is_empty() || may_be_urgent || !self.answers.is_pressed() || self.answers.recent.gap.is_open() {
+        if transactions.is_empty() || !self.answers.is_pressed() || self.answers.recent.gap.is_open() {
             return Vec::new();
         }
-        let refused = self.backend.screen(client, transactions);
+        // Only the admission service can tell whether one is urgent, and so has room where others have none.
+        let may_be_urgent = |bytes| bytes <= BRIEF_BYTES || peer.connection.may_be_urgent(bytes);
+        if self.admission.is_some() && may_be_urgent(size(transactions)) {
+            return Vec::new();
+        }
+        let refused = self.backend.screen(peer.client(), transactions);
         if !refused.is_empty() {
             self.answers.note_pressure();
         }
@@ -138,7 +141,7 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
             Err(error) => request.work = Work::Failed(error),
         }
     }
-    for ((_, request), refusal) in server.screen(peer.client(), &mut started, &mut transactions) {
+    for ((_, request), refusal) in server.screen(peer, &mut started, &mut transactions) {
         request.work = Work::Failed(refusal.into());
     }
     let verdicts;

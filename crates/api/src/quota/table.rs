@@ -94,10 +94,15 @@ impl Quotas {
 
     /// The client for whom `caller` has sent a request, given its `X-Forwarded-For` values. Each proxy appends the address
     /// that it was called from, so the list is believed from its end for as long as it names proxies. A proxy that names
-    /// nobody is the client itself.
-    pub fn behind<'a>(&self, caller: IpAddr, values: impl DoubleEndedIterator<Item = &'a str>) -> Arc<Quota> {
+    /// nobody is the client itself. It is not trusted then, if the request shows that it `is_from_proxy`.
+    pub fn behind<'a>(
+        &self,
+        caller: IpAddr,
+        values: impl DoubleEndedIterator<Item = &'a str>,
+        is_from_proxy: bool,
+    ) -> Arc<Quota> {
         let mut hops = values.rev().flat_map(|value| value.rsplit(',')).map(str::trim);
-        let mut client = caller;
+        let (mut client, mut is_named) = (caller, !is_from_proxy);
         while self.limits.believes(client)
             && let Some(hop) = hops.next()
             && let Ok(address) = hop
@@ -105,16 +110,17 @@ impl Quotas {
                 .map(|with_port: SocketAddr| with_port.ip())
                 .or_else(|_| hop.trim_matches(['[', ']']).parse())
         {
-            client = address;
+            (client, is_named) = (address, true);
         }
-        self.of(client)
+        if is_named { self.of(client) } else { self.of_stranger(client) }
     }
 
     pub fn of(&self, address: IpAddr) -> Arc<Quota> {
+        if self.limits.trusts(address.to_canonical()) { self.trusted.clone() } else { self.of_stranger(address) }
+    }
+
+    fn of_stranger(&self, address: IpAddr) -> Arc<Quota> {
         let (address, limits) = (address.to_canonical(), &self.limits);
-        if limits.trusts(address) {
-            return self.trusted.clone();
-        }
         let mut table = self.table.lock().unwrap();
         if table.by_address.len() >= table.sweep_at {
             let forgettable = |quota: &Arc<Quota>| {

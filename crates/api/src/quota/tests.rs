@@ -185,7 +185,7 @@ fn only_trusted_proxies_are_believed_about_their_clients() {
     ];
     for (caller, values, client) in cases {
         assert!(
-            Arc::ptr_eq(&quotas.behind(caller.parse().unwrap(), values.iter().copied()), &of(client)),
+            Arc::ptr_eq(&quotas.behind(caller.parse().unwrap(), values.iter().copied(), false), &of(client)),
             "{values:?}"
         );
     }
@@ -205,7 +205,7 @@ fn by_default_nobody_is_trusted_and_only_the_shipped_proxy_is_believed() {
         ("::ffff:127.0.74.1", &["192.0.2.9, 192.0.2.1"], "192.0.2.1"),
     ];
     for (caller, values, client) in cases {
-        let found = quotas.behind(address(caller), values.iter().copied());
+        let found = quotas.behind(address(caller), values.iter().copied(), false);
         assert!(!found.trusted && Arc::ptr_eq(&found, &quotas.of(address(client))), "{caller} {values:?}");
     }
     let connections =

@@ -195,19 +195,30 @@ async fn a_client_behind_a_trusted_proxy_has_limits_of_its_own() {
     let node =
         Node::with(&world, world.log.clone(), Limits { client_submit_bytes_per_s: 10, ..Limits::trusting_loopback() });
     let body = submit(&world.transactions(1, 10_000)[0]).to_string();
-    let post_for = async |client: &str| {
+    let post_with = async |header: &str| {
         let mut socket = raw::connect(&node, 1).await;
-        let headers = format!("X-Forwarded-For: {client}\r\nConnection: close\r\nContent-Length: {}", body.len());
+        let headers = format!("{header}\r\nConnection: close\r\nContent-Length: {}", body.len());
         socket.write_all(format!("POST / HTTP/1.1\r\nHost: test\r\n{headers}\r\n\r\n{body}").as_bytes()).await.unwrap();
         let mut response = String::new();
         socket.read_to_string(&mut response).await.unwrap();
         response
     };
+    let post_for = async |client: &str| post_with(&format!("X-Forwarded-For: {client}")).await;
     assert!(post_for("192.0.2.1").await.contains("\"result\""));
     let refusal = post_for("192.0.2.1").await;
     let expected = ["rate_limited", "client_submit_bytes_per_s", "retry_after_ms"];
     assert!(expected.iter().all(|words| refusal.contains(words)), "{refusal}");
     assert!(post_for("192.0.2.2").await.contains("\"result\""));
+
+    assert!(post_with("X-Real-IP: 192.0.2.3").await.contains("\"result\""));
+    for header in ["X-Real-IP: 192.0.2.4", "Forwarded: for=192.0.2.5", "Via: 1.1 proxy", "X-Forwarded-For: unknown"] {
+        assert!(
+            post_with(header).await.contains("rate_limited"),
+            "a proxy that names nobody is one stranger: {header}"
+        );
+    }
+    assert!(post_with("Accept: */*").await.contains("\"result\""));
+    assert!(Limits::trusting_loopback().warning().is_some() && Limits::default().warning().is_none());
 }
 
 #[tokio::test]

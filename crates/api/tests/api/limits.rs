@@ -117,6 +117,33 @@ async fn a_node_without_room_refuses_before_it_checks_signatures() {
 }
 
 #[tokio::test]
+async fn a_node_without_room_asks_its_service_about_as_much_as_may_be_urgent() {
+    let admit = async |body: axum::body::Bytes| {
+        let asked =
+            serde_json::from_slice::<serde_json::Value>(&body).unwrap()["transactions"].as_array().unwrap().len();
+        json!({ "verdicts": vec![true; asked] }).to_string()
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (world, url) = (World::new(), format!("http://{}/", listener.local_addr().unwrap()));
+    tokio::spawn(axum::serve(listener, axum::Router::new().route("/", axum::routing::post(admit))).into_future());
+    let node = Node::asking(&world, url).acting(Conduct::Refusing(Refusal::BacklogFull));
+    // The screen refuses an odd nonce as overloaded, and what passes it meets a full backlog.
+    let answer = async |bytes| {
+        let odd = tidewater_rules::Transaction::sign(
+            &world.chain,
+            &crate::world::user(),
+            1,
+            tidewater_rules::Slot(9),
+            &vec![0; bytes],
+        );
+        let frames = [odd.unwrap().bytes().to_vec()];
+        outcomes(&exchange(&node, false, &frames).await, &frames)[0]
+    };
+    while answer(0).await != Err(Refusal::BacklogFull) {}
+    assert_eq!([answer(2_500).await, answer(1 << 17).await], [Refusal::BacklogFull, Refusal::Overloaded].map(Err));
+}
+
+#[tokio::test]
 async fn a_stream_that_is_refused_without_end_is_read_slowly() {
     let world = World::new();
     let node = Node::with(&world, world.log.clone(), Limits { client_requests_per_s: 10_000, ..untrusting() });

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use tidewater_api::{Answers, Backend, Identity, Ledger, Limits};
+use tidewater_api::{Answers, Backend, Identity, Ledger, Limits, admission};
 use tidewater_client::{Client, Rpc};
 use tidewater_inbox::Request;
 use tidewater_protocol::{Output, Status, Submission, Ticket};
@@ -202,13 +202,27 @@ impl Node {
 
     pub fn with(world: &Arc<World>, log: Log, limits: Limits) -> Node {
         let limits = Limits { monitors: Limits::trusting_loopback().trusted, ..limits };
-        Node::launch(world, log, limits, Answers::default(), Conduct::Honest, None)
+        Node::launch(world, log, limits, Answers::default(), Conduct::Honest, None, Default::default())
+    }
+
+    /// A gateway that asks the admission service at `url`.
+    pub fn asking(world: &Arc<World>, url: String) -> Node {
+        let (limits, admission) = (Limits::trusting_loopback(), admission::Settings { url, timeout_ms: 30_000 });
+        Node::launch(world, world.log.clone(), limits, Answers::default(), Conduct::Honest, None, admission)
     }
 
     /// A gateway that has not been ready since its start.
     pub fn restarted(world: &Arc<World>, log: Log, clock_ms: Option<u64>) -> Node {
         let conduct = Conduct::Refusing(Refusal::Unavailable);
-        Node::launch(world, log, Limits::trusting_loopback(), Answers::of_gateway(), conduct, clock_ms)
+        Node::launch(
+            world,
+            log,
+            Limits::trusting_loopback(),
+            Answers::of_gateway(),
+            conduct,
+            clock_ms,
+            Default::default(),
+        )
     }
 
     fn launch(
@@ -218,6 +232,7 @@ impl Node {
         answers: Answers,
         conduct: Conduct,
         clock_ms: Option<u64>,
+        admission: admission::Settings,
     ) -> Node {
         let (conduct, clock_ms) = (Mutex::new(conduct), Mutex::new(clock_ms));
         let backend = Arc::new(StandIn {
@@ -235,8 +250,7 @@ impl Node {
         runtime.spawn(
             (
                 runtime.enter(),
-                tidewater_api::serve(listener, identity, limits, &Default::default(), backend.clone(), answers)
-                    .unwrap(),
+                tidewater_api::serve(listener, identity, limits, &admission, backend.clone(), answers).unwrap(),
             )
                 .1,
         );

@@ -96,6 +96,9 @@ async fn examine(patient: &Patient) -> Vec<Finding> {
     );
     let chain = chain::examine(patient, &ledger, view.as_ref());
     let others = [files, machine::buffers(), outbound, chain].into_iter().chain(rejoining::examine(patient, &ledger));
+    let step =
+        "If one runs here, have your applications call from another address, such as 127.0.0.2, and list only that.";
+    let others = others.chain(patient.config.api.limits.warning().map(|warning| Check::Api.note(warning).then(step)));
     let others = others.chain(ledger.findings(patient, &process));
     let others = others.chain(settling::examine(patient, &process, &ledger, view.as_ref()));
     others.chain(life).chain(disk).chain(inbound).collect()
