@@ -31,30 +31,35 @@ impl World<'_> {
     }
 
     /// The highest totals of honest gateways that the ledger can take, each with its host.
-    fn valid_totals(&self, slots: std::ops::Range<Slot>) -> impl Iterator<Item = (Slot, GatewayId, usize, u64)> {
+    fn valid_totals(&self) -> impl Iterator<Item = (Slot, GatewayId, usize, u64)> {
         let is_logged = |slot: Slot, hash| {
             let first = self.ledger.log.partition_point(|fragment| fragment.header().slot < slot);
             self.ledger.log[first..].iter().any(|fragment| fragment.id().hash == hash)
         };
-        let signed = self.till.signed.range((slots.start, 0)..(slots.end.max(slots.start), 0));
+        let signed = self.till.signed.iter();
         let valid =
             signed.filter(move |((slot, gateway), (.., named))| self.is_honest(*gateway) && is_logged(*slot, *named));
         valid.map(|(&(slot, gateway), &(host, bytes, _))| (slot, gateway, host, bytes))
     }
 
-    /// For the slots `below` this one, a gateway that has never restarted expects to be billed just what it has signed for.
-    pub fn compare_bills(&mut self, index: usize, below: Slot) {
-        let (host, from) = (&self.hosts[index], self.till.compared_below.insert(index, below).unwrap_or_default());
-        let Some(process) = host.process.as_ref().filter(|_| host.life == 1) else { return };
+    /// Notes what a gateway expects to be billed for the slots `below` this one, before it forgets them.
+    pub fn note_bills(&mut self, index: usize, below: Slot) {
+        let (host, from) = (&self.hosts[index], self.till.noted_below.insert(index, below).unwrap_or_default());
+        let Some(process) = &host.process else { return };
         let bills = BTreeMap::from_iter(process.machine.node().budget().bills());
-        let totals = self.valid_totals(from..below.min(host.disk.checkpoint().position().slot));
-        for (slot, _, _, signed) in Vec::from_iter(totals.filter(|(_, _, signer, _)| *signer == index)) {
+        let slots = from.until(below.min(host.disk.checkpoint().position().slot));
+        self.till.expected.extend(slots.map(|slot| ((index, slot), bills.get(&slot).copied().unwrap_or(0))));
+    }
+
+    /// A gateway that has never restarted has expected just what it has signed for.
+    pub fn judge_bills(&mut self) {
+        for (slot, _, index, signed) in Vec::from_iter(self.valid_totals()) {
+            let has_stayed_up = self.hosts[index].life == 1 && self.hosts[index].process.is_some();
+            let Some(&expected) = self.till.expected.get(&(index, slot)).filter(|_| has_stayed_up) else { continue };
             self.oracle.count("bill compared");
-            let expected = bills.get(&slot).copied().unwrap_or(0);
             if expected != signed {
-                self.oracle.violation(format!(
-                    "node {index} signed for {signed} bytes of slot {slot}, and expects {expected}"
-                ));
+                let wrong = format!("node {index} signed for {signed} bytes of slot {slot}, and expected {expected}");
+                self.oracle.violation(wrong);
             }
         }
     }
@@ -63,7 +68,7 @@ impl World<'_> {
     /// it, as for a leader's unsigned bytes, is left out here.
     pub fn judge_allowances(&mut self) {
         let (mut allowances, log) = (BTreeMap::<GatewayId, Allowance>::new(), &self.ledger.log);
-        let totals = self.valid_totals(Slot(0)..Slot::MAX).filter(|(_, _, host, _)| self.plan.serves_strangers(*host));
+        let totals = self.valid_totals().filter(|(_, _, host, _)| self.plan.serves_strangers(*host));
         for (slot, gateway, _, bytes) in Vec::from_iter(totals) {
             let headers = || log.iter().map(|fragment| fragment.header()).filter(|header| header.slot == slot);
             let (first, last) = (headers().next(), headers().rfind(|header| header.count > 0));

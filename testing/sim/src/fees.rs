@@ -20,8 +20,9 @@ pub struct Till {
     waiting: BTreeMap<usize, (u32, WaitingTotals)>,
     /// The block that each host's process was last told of.
     told: BTreeMap<usize, (u32, u64)>,
-    /// By host, the slots below which its bills have been held against its totals.
-    pub compared_below: BTreeMap<usize, Slot>,
+    /// The bytes that each host has expected to be billed for in each slot, and the slots below which that is noted.
+    pub expected: BTreeMap<(usize, Slot), u64>,
+    pub noted_below: BTreeMap<usize, Slot>,
     /// The transactions that each host has been sent or has forwarded.
     brought: BTreeSet<(usize, Hash)>,
     /// The highest totals that honest hosts have signed, and the fragments that those name.
@@ -93,7 +94,7 @@ impl World<'_> {
             return;
         }
         if let Some(funds) = accounts(&self.ledger.state).funds {
-            self.compare_bills(index, funds.open_from);
+            self.note_bills(index, funds.open_from);
             let process = self.hosts[index].process.as_mut().expect("it is online");
             process.machine.handle(now, Input::Funds(Arc::new(funds)));
         }
@@ -120,8 +121,9 @@ impl World<'_> {
     pub fn judge_fees(&mut self) {
         for index in 0..self.hosts.len() {
             self.sign_the_rest(index);
-            self.compare_bills(index, self.ledger.state.tip().slot);
+            self.note_bills(index, self.ledger.state.tip().slot);
         }
+        self.judge_bills();
         self.judge_allowances();
         let (mut state, genesis) = (self.ledger.state.clone(), self.ledger.schedule.genesis());
         let totals = Vec::from_iter(self.till.waiting.values().flat_map(|(_, waiting)| waiting.due(state.tip().slot)));
