@@ -9,6 +9,7 @@
 | Calls timed out after a skip ahead (a lead) | The new machine has no tickets. | The driver ends all waits, and the gateway refuses nothing until it is ready again, as after a start. |
 | A repeat was refused while its first copy waited in line, and was then ordered (J9) | Only forwarded transactions counted as held. | Those in line count too. |
 | Waits for `final` and `settled` did not hear of a cut | The second wait read no replies. | The whole wait is raced against the cut. |
+| A repeat that came after the cut waited out its timeout (the tester "record" of 0.6.0's bug round, a model) | It joined the held transaction, so that clients would not circle while the whole chain stands still. New transactions make them circle anyway. | It hears of the cut at once. |
 | Stored payments came back `unknown` | Each search of the log costs 64 KiB of the read rate, and failed beyond it. | The searches wait in line for the rate, and leave half of its burst to other calls. |
 
 **Options that lost.**
@@ -23,4 +24,4 @@ A transaction that still waits for the admission service is `unknown`, where it 
 
 **Tests.** In every simulated run, each gateway must hold what it has not answered, four times a second (`sim/src/tickets.rs`).
 In `saving`: `a_repeat_of_an_appeal_that_the_allowance_does_not_cover_is_answered_and_not_held`, `a_repeat_of_what_waits_in_line_is_not_refused` and `a_pile_of_repeats_loses_no_ticket`.
-In `api`, the five tests from `a_transaction_is_pending_only_while_the_gateway_holds_it` on. In `node`: `a_skip_ahead_ends_the_waits_of_the_clients`.
+In `api`, the six tests from `a_transaction_is_pending_only_while_the_gateway_holds_it` on. In `node`: `a_skip_ahead_ends_the_waits_of_the_clients`.

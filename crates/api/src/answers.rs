@@ -149,9 +149,10 @@ impl Answers {
                 }
                 self.dismiss(ticket, Reply::Refused(ticket as u32, refusal));
             }
-            Output::NoRoom { tickets, transaction } => {
+            Output::NoRoom { tickets, transaction, is_cut_off } => {
                 for ticket in tickets {
-                    self.dismiss(ticket, Reply::NoRoom(ticket as u32, transaction.clone()));
+                    let no_room = || Reply::NoRoom(ticket as u32, transaction.clone());
+                    self.dismiss(ticket, if is_cut_off { Reply::CutOff } else { no_room() });
                 }
             }
             _ => {}
@@ -181,8 +182,8 @@ impl Answers {
         unix_us().abs_diff(self.pressed_at.load(Relaxed)) < PRESSURE_MICROS
     }
 
-    /// Keeps an event for the status. If the gateway is cut off, it ends the waits that have begun. Later ones go on, so clients
-    /// do not circle while the whole chain stands still.
+    /// Keeps an event for the status. If the gateway is cut off, it ends the waits that have begun. Later ones are turned away
+    /// as they come.
     pub fn event(&self, event: &Event) {
         if matches!(event, Event::CutOff) {
             self.end_waits();

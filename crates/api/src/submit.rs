@@ -214,6 +214,10 @@ impl Peer {
         let id = transaction.id();
         let promise = match reply {
             Some(Reply::Placed(placement, offsets)) => placement.promise(id, offsets[0].1),
+            // The cut came before this call, and the log will not get that far.
+            Some(Reply::Found(_, index)) if self.lengths().at(level) <= index && self.backend.status().is_cut_off => {
+                return Err(cut_off());
+            }
             Some(Reply::Found(_, index)) => Box::pin(self.find_repeat(id, index)).await?,
             Some(Reply::Refused(_, Refusal::Expired)) => {
                 Box::pin(self.find_expired(id, transaction.fields().last_slot())).await?

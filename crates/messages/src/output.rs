@@ -96,6 +96,8 @@ pub enum Output {
     NoRoom {
         tickets: Vec<Ticket>,
         transaction: Transaction,
+        /// The gateway is [cut off](Event::CutOff), so their senders should try another.
+        is_cut_off: bool,
     },
     /// Comes before each [`Output::Saved`] and [`Output::Signed`], so that the gateway can claim if those promises lose.
     Promised(Promised),

@@ -134,6 +134,8 @@ pub struct Status {
     pub busiest: Vec<GatewayId>,
     /// What keeps a takeover from succeeding. A slot that it names is the one to sign off if the missing gateways are gone.
     pub waiting_for: Option<String>,
+    /// What its last [`crate::Event::CutOff`] said still holds.
+    pub is_cut_off: bool,
     /// After [`Input::Drain`]: it has no duty and no transaction left.
     pub safe_to_stop: bool,
     pub attendance: crate::Attendance,

@@ -33,6 +33,8 @@ pub struct View {
     pub is_serving: bool,
     /// Its log is near enough to the others' to take transactions.
     pub is_current: bool,
+    /// It has told its waiting users that it cannot reach the chain.
+    pub is_cut_off: bool,
     /// An earlier process may have called entries saved that its saved log lacks.
     pub may_lack_own_answers: bool,
     /// It cannot keep up as a leader.

@@ -20,6 +20,8 @@ pub enum Conduct {
     #[default]
     Honest,
     Ignoring,
+    /// Answers like an honest one, and its status says that it is cut off.
+    CutOff,
     /// With a full backlog, it also screens out odd nonces as overloaded.
     Refusing(Refusal),
     /// Has it ordered, and says that it has not.
@@ -85,7 +87,7 @@ impl Backend for StandIn {
     fn submit(&self, submitted: Vec<Submission>) -> Result<(), Refusal> {
         let conduct = self.conduct.lock().unwrap();
         match *conduct {
-            Conduct::Honest => self.order(submitted),
+            Conduct::Honest | Conduct::CutOff => self.order(submitted),
             Conduct::Ignoring => self.held.lock().unwrap().extend(submitted),
             Conduct::Refusing(Refusal::Overloaded) => return Err(Refusal::Overloaded),
             Conduct::Refusing(refusal) => {
@@ -133,8 +135,9 @@ impl Backend for StandIn {
     }
 
     fn status(&self) -> Status {
-        let ready = matches!(*self.conduct.lock().unwrap(), Conduct::Honest);
-        Status { ready, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
+        let conduct = *self.conduct.lock().unwrap();
+        let (ready, is_cut_off) = (matches!(conduct, Conduct::Honest), matches!(conduct, Conduct::CutOff));
+        Status { ready, is_cut_off, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
     }
 
     fn schedule(&self) -> Schedule {

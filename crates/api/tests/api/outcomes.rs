@@ -385,7 +385,7 @@ async fn a_repeat_that_the_protocol_has_no_room_for_ends_a_call_and_waits_on_a_s
     let turn_away = async |then| {
         let Submission { ticket, transaction, .. } = taken(&node).await;
         node.set_conduct(then);
-        node.backend.answers.deliver(Output::NoRoom { tickets: vec![ticket], transaction });
+        node.backend.answers.deliver(Output::NoRoom { tickets: vec![ticket], transaction, is_cut_off: false });
     };
     let rpc = node.rpc();
     let (answer, ()) = tokio::join!(offer(&rpc, &sent, 20_000), turn_away(Conduct::Ignoring));
@@ -414,6 +414,25 @@ async fn a_cut_ends_the_wait_of_a_saved_transaction_for_a_higher_level() {
         let (Err(Error::Rpc(error)), ()) = tokio::join!(call, cut_off) else { panic!("it has a verdict") };
         assert!(error.message.contains("cut off"), "{error:?}");
     }
+}
+
+#[tokio::test]
+async fn a_repeat_that_comes_after_a_cut_waits_for_nothing() {
+    let world = World::new();
+    let (node, sent) = (Node::start(&world).acting(Conduct::Ignoring), payment(&world, 1, Slot(30)));
+    let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
+    sender.push(7, sent.bytes());
+    sender.flush().await.unwrap();
+    let Submission { ticket, transaction, .. } = taken(&node).await;
+    node.backend.answers.deliver(Output::NoRoom { tickets: vec![ticket], transaction, is_cut_off: true });
+    assert!(!matches!(answers.next().await, Ok(Some(_))), "the stream ends with no verdict");
+
+    world.save(std::slice::from_ref(&sent));
+    node.set_conduct(Conduct::CutOff);
+    assert_eq!(offer(&node.rpc(), &sent, 20_000).await.unwrap().index, 0);
+    let submit = Submit { transaction: Hex(sent.bytes().clone()), wait: Level::Final, timeout_ms: Some(20_000) };
+    let answer = node.rpc().call::<Promise>("tw_submit", submit).await;
+    assert!(matches!(&answer, Err(Error::Rpc(error)) if error.message.contains("cut off")), "{answer:?}");
 }
 
 #[tokio::test]

@@ -241,6 +241,7 @@ impl Gateway {
             clock_ms: self.clock_ms(&base.ctx),
             is_serving: self.voter().is_some() && self.draining_since.is_none() && !is_retired,
             is_current: is_in_step && base.repair.lag(&base.ctx) < BEHIND,
+            is_cut_off: self.pacemaker.isolation.is_cut_off,
             may_lack_own_answers: self.may_lack_own_answers(base),
             declines: self.self_check.reason().is_some(),
         }

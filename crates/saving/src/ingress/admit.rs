@@ -41,6 +41,10 @@ impl Saving {
         for submission in submissions {
             let Submission { client, ref transaction, .. } = submission;
             if self.outbox.holds(&transaction.id()) {
+                if scope.view.is_cut_off {
+                    self.turn_away(scope, submission, Refusal::Unavailable);
+                    continue;
+                }
                 // One that came with an appeal becomes this gateway's own, so it has to pay for it.
                 let funded = match self.outbox.has_adopted(&transaction.id()) {
                     true => scope.ctx.fund(submission),
@@ -65,7 +69,7 @@ impl Saving {
     fn turn_away(&self, scope: &mut Scope, Submission { ticket, transaction, .. }: Submission, refusal: Refusal) {
         let is_held = self.outbox.holds(&transaction.id()) || self.has_in_line((&transaction).into());
         scope.ctx.outputs().push(if is_held && refusal != Refusal::Expired {
-            Output::NoRoom { tickets: vec![ticket], transaction }
+            Output::NoRoom { tickets: vec![ticket], transaction, is_cut_off: scope.view.is_cut_off }
         } else {
             Output::Refused { ticket, refusal }
         });

@@ -282,7 +282,7 @@ impl Outbox {
             {
                 let older = (repeats.len() - SURE_REPEATS).div_ceil(2);
                 let tickets = repeats.drain(SURE_REPEATS..SURE_REPEATS + older).collect();
-                ctx.outputs().push(Output::NoRoom { tickets, transaction: transaction.clone() });
+                ctx.outputs().push(Output::NoRoom { tickets, transaction: transaction.clone(), is_cut_off: false });
                 self.further_repeats -= older;
             }
         }

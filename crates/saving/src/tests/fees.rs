@@ -125,6 +125,7 @@ fn what_is_refused_after_a_wait_gives_its_bytes_back() {
             rig.admit(vec![Submission { client, ..from_stranger(&orphan) }]);
             assert!(rig.base.ctx.saving.budget.unsaved_bytes() > 100_000);
             rig.base.ctx.now += 600 * MS;
+            rig.base.chain.progress_at = rig.base.ctx.now;
             rig.admit(Vec::new());
             let answer = rig.base.ctx.outputs().pop();
             assert!(matches!(answer, Some(Output::Refused { refusal: Refusal::PredecessorMissing, .. })), "{answer:?}");

@@ -55,8 +55,10 @@ fn finalize(rig: &mut Rig) {
     wait(rig, 50);
 }
 
+/// The leader is heard meanwhile.
 fn wait(rig: &mut Rig, ms: u64) {
     rig.base.ctx.now += ms * MS;
+    rig.base.chain.progress_at = rig.base.ctx.now;
     rig.admit(Vec::new());
 }
 
@@ -345,4 +347,28 @@ fn a_pile_of_repeats_loses_no_ticket() {
         _ => 0,
     };
     assert_eq!(rig.base.ctx.outputs().iter().map(answered).sum::<usize>(), count);
+}
+
+#[test]
+fn a_repeat_at_a_gateway_that_is_cut_off_is_sent_elsewhere() {
+    let mut rig = running();
+    let [a] = chain_of(&rig, [9]);
+    submit(&mut rig, &[&a]);
+    rig.view.is_cut_off = true;
+    submit(&mut rig, &[&a]);
+    assert!(matches!(rig.base.ctx.outputs().pop(), Some(Output::NoRoom { is_cut_off: true, .. })));
+}
+
+#[test]
+fn no_predecessor_is_called_missing_around_a_stall() {
+    let refusal = |silent_ms: u64| {
+        let mut rig = running();
+        let [_, b] = chain_of(&rig, [9; 2]);
+        submit(&mut rig, &[&b]);
+        rig.base.ctx.now += silent_ms * MS;
+        rig.admit(Vec::new());
+        wait(&mut rig, 500 - silent_ms);
+        refusals(&mut rig)
+    };
+    assert_eq!([30, 200].map(refusal), [[Refusal::PredecessorMissing], [Refusal::Unavailable]]);
 }

@@ -406,6 +406,7 @@ impl Inside {
 impl Audience for Inside {
     fn deliver(&self, answer: Output) {
         match answer {
+            Output::NoRoom { is_cut_off: true, .. } => self.0.send_away(),
             Output::Refused { .. } | Output::NoRoom { .. } => self.0.deliver(answer),
             // Only a gateway that has lost its record waits for these writes, so their time is left out.
             Output::Errand(tidewater_rules::Errand::Keep(notes)) if !notes.generations.is_empty() => {

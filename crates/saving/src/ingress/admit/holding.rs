@@ -101,9 +101,13 @@ impl Saving {
         }
     }
 
-    /// A gateway that is behind cannot tell whether the log has a predecessor.
-    fn why_absent(&self, scope: &Scope) -> Refusal {
-        let can_tell = scope.view.is_current && scope.chain.held().header.slot == scope.chain.running();
+    /// A gateway can tell that the log lacks a predecessor only if it has all that was saved a successor's wait ago. It does not
+    /// while it is behind, nor around a takeover: the last leader may have saved more, and its tail counts only from a checkpoint.
+    fn why_absent(&self, Scope { ctx, chain, view, .. }: &Scope) -> Refusal {
+        let (held, best) = (&chain.held().header, &chain.best().header);
+        let is_level = held.slot == chain.running() && best.time_ms <= held.time_ms + PREDECESSOR_WAIT.ms() / 2;
+        let is_steady = ctx.since(self.stalled_at) > PREDECESSOR_WAIT && chain.saved_len() == held.end_index();
+        let can_tell = view.is_current && is_level && is_steady;
         if can_tell { Refusal::PredecessorMissing } else { Refusal::Unavailable }
     }
 
