@@ -210,7 +210,7 @@ impl Node {
 
     /// A gateway that asks the admission service at `url`.
     pub fn asking(world: &Arc<World>, url: String) -> Node {
-        let (limits, admission) = (Limits::trusting_loopback(), admission::Settings { url, timeout_ms: 30_000 });
+        let (limits, admission) = (Limits::trusting_loopback(), admission::Settings { url, timeout_ms: 10_000 });
         Node::launch(world, world.log.clone(), limits, Answers::default(), Conduct::Honest, None, admission)
     }
 

@@ -334,7 +334,7 @@ fn a_running_chain_gets_fees_with_the_first_slot_of_their_terms() {
         world.apply(Command::Order(Order { signer, nonce, action: Action::Adopt(terms.clone()) })).unwrap();
     }
     world.run(2);
-    world.say((0..9).chain([crate::world::REPLICA]), 7);
+    world.say((0..9).chain([crate::world::REPLICA]), terms.rules);
     world.run_until(|world| world.schedule().newest_terms() == terms);
     world.run(world.state.adoption().first_slot - world.now - 2);
     let (last_free, first) = (world.bill(100 * MIB), world.bill(FREE + MIB));
