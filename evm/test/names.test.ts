@@ -99,10 +99,17 @@ test("the forms of a block's name", async (t) => {
   });
 
   await t.test("the open block's number waits for the close, though that block is empty", async () => {
-    const number = toHex(Number(await call(copy.url, "eth_blockNumber")) + 1);
+    const { number } = await call<Block>(copy.url, "eth_getBlockByNumber", "pending", false);
     const all = (name: unknown) => ask([...ofState(SENDER.address, name), ...ofBlock(name)]);
     for (const answers of await Promise.all(forms(number).map(all))) assert.deepEqual(answers, await all(number));
     assert.equal(await call(copy.url, "eth_getBlockByNumber", "0xffffff", false), null);
+  });
+
+  await t.test("a walk from block to block ends on an idle chain", async () => {
+    const first = Number(await call(copy.url, "eth_blockNumber"));
+    for (let number = first; await call(copy.url, "eth_getBlockByNumber", toHex(number), false); number++) {
+      assert(number < first + 10, "it waits for each next block");
+    }
   });
 
   await t.test("state at `latest` comes from a block that stays open", async () => {

@@ -12,6 +12,9 @@ Then `pending` waits for the engine or fails, and the number after the head wait
 
 State at `latest` comes from the open block once it has waited 2 s. Logs and proofs go on waiting, for up to 30 s. Giving a part of a block's logs would make an indexer skip the rest, and giving the closed block's would lose a receipt's.
 
-**Cost.** The `pending` nonce waits for the engine. Asking for the block after the head takes until its close, where it gave `null`.
+At first every read of the number after the head waited. Then a program that asks for block after block until it gets `null` never ended, as the case `full-ethereum-blocks-lower-the-base-fee` showed.
+So an empty block is waited for only if this adapter has given its number as `pending`. State and logs there always wait.
+
+**Cost.** The `pending` nonce waits for the engine. A `null` for a block ahead takes about 100 ms, to catch up with other adapters.
 
 **Tests.** `evm/test/names.test.ts`, and those in `evm/adapter/src/query.rs`.

@@ -116,7 +116,7 @@ pub struct Head {
     state: Mutex<State>,
     shown: watch::Sender<Option<Block>>,
     executed: watch::Sender<Executed>,
-    /// These count the events that bring transactions.
+    /// These count the events that bring transactions or close a block.
     pub batches_read: Arc<AtomicU64>,
     batches_done: watch::Sender<u64>,
     position: watch::Sender<Position>,

@@ -127,7 +127,7 @@ pub(crate) async fn serve(sources: Sources, listener: TcpListener) -> Result<()>
     let pool = Arc::new(Pool::new(gateways.clone(), key, chain_id, engine.clone(), heads));
     let preconfirmations = Preconfirmations::new(client.clone(), reader.clone());
     let router = rpc::router(
-        Methods { reader, pool: pool.clone(), preconfirmations },
+        Methods { reader, pool: pool.clone(), preconfirmations, last_pending: 0.into() },
         Prover::new(client.clone(), engine.clone()),
     );
     let driver = Driver { client, gateways, engine, chain_id, pool, head };

@@ -23,7 +23,7 @@ pub struct Read {
     pub cursor: Cursor,
     pub event: Event,
     pub offers: Vec<Offer>,
-    /// How many events have brought offers, up to this one.
+    /// How many events have brought offers or closed a block, up to this one.
     pub batches: u64,
 }
 
@@ -71,7 +71,7 @@ async fn read(
         };
         let (offers, mut bytes) = (Offer::all_in(cursor, &event, chain_id), 0);
         // Before the pool gives their hashes.
-        let count = u64::from(!offers.is_empty());
+        let count = u64::from(!offers.is_empty() || matches!(event, Event::SlotClosed { .. }));
         let batches = batches.fetch_add(count, SeqCst) + count;
         pool.read(&offers).await?;
         match &event {

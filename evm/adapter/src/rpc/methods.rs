@@ -1,11 +1,17 @@
 //! The calls that the adapter answers, and those that it passes to the engine.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use alloy_consensus::Transaction;
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, Bytes, U64, U128, keccak256};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{json, value::to_raw_value};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -14,7 +20,7 @@ use crate::{
     engine::NO_PARAMS,
     error::RpcError,
     pool::{Pool, Ticket},
-    query::{Query, is_for_gas},
+    query::{Query, block_place, is_for_gas},
     reader::{PATIENCE, Reader},
 };
 
@@ -59,6 +65,13 @@ pub struct Methods {
     pub reader: Arc<Reader>,
     pub pool: Arc<Pool>,
     pub preconfirmations: Preconfirmations,
+    /// The highest number that has been given as that of the block `pending`.
+    pub last_pending: AtomicU64,
+}
+
+#[derive(Deserialize)]
+struct Numbered {
+    number: U64,
 }
 
 impl Methods {
@@ -91,7 +104,7 @@ impl Methods {
         // A filter's blocks may lie ahead.
         if method != "eth_newFilter" {
             for block in &blocks {
-                self.await_block(*block).await?;
+                self.await_block(method, *block).await?;
             }
         }
         let answer = match method {
@@ -110,22 +123,30 @@ impl Methods {
                 answer => answer,
             },
         };
-        reply(answer?)
+        let answer = answer?;
+        if let Some(block) = answer.as_ref().filter(|_| is_pending && method == "eth_getBlockByNumber") {
+            let Numbered { number } = serde_json::from_str(block.get()).map_err(RpcError::unavailable)?;
+            self.last_pending.fetch_max(number.to(), Relaxed);
+        }
+        reply(answer)
     }
 
     /// Waits until the engine has what a block's name promises.
-    async fn await_block(&self, block: BlockNumberOrTag) -> Result<(), RpcError> {
+    async fn await_block(&self, method: &str, block: BlockNumberOrTag) -> Result<(), RpcError> {
         match block {
             BlockNumberOrTag::Pending => {
                 timeout(PATIENCE, self.reader.heads.drained()).await.map_err(|_| RpcError::behind())
             }
             BlockNumberOrTag::Number(number) => {
                 let open = async || self.reader.head().await.map(|head| head.number + 1);
-                if number > open().await? {
-                    // It may be from a receipt that another adapter has given.
+                // Indexers ask for block after block until they get `null`, so a block that nobody can know of must give that.
+                // The engine itself holds back one that has transactions.
+                let must_wait = block_place(method) != Some(0) || number <= self.last_pending.load(Relaxed);
+                if number >= open().await? + u64::from(must_wait) {
+                    // It may be from a receipt or a head that another adapter has given.
                     self.drain_all().await;
                 }
-                if number == open().await? { self.reader.await_close(number).await } else { Ok(()) }
+                if must_wait && number == open().await? { self.reader.await_close(number).await } else { Ok(()) }
             }
             _ => Ok(()),
         }
