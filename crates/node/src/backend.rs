@@ -26,6 +26,7 @@ pub struct NodeBackend {
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::PageCache,
     pub registration: OwnRegistration,
+    pub settings_hash: tidewater_rules::Hash,
     /// What the ledger's leader first answered.
     pub posted: OnceLock<LedgerWord>,
     /// See [`LedgerWord::is_superseded`].
@@ -76,6 +77,7 @@ impl NodeBackend {
         let word = LedgerWord {
             unix_ms: ahead_ms.map(|ahead_ms| now.unix_ms.saturating_sub_signed(ahead_ms)),
             is_superseded: *is_superseded,
+            is_out_of_reach: !self.settler.status().connected,
             is_asking: self.posted.get().is_none() || is_superseded.is_none(),
             ..self.posted.get().copied().unwrap_or_default()
         };
@@ -165,6 +167,10 @@ impl Backend for NodeBackend {
 
     fn registration(&self) -> Option<Registration> {
         self.registration.get()
+    }
+
+    fn settings_hash(&self) -> Option<tidewater_rules::Hash> {
+        Some(self.settings_hash)
     }
 
     fn network_warning(&self) -> Option<String> {
