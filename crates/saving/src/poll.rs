@@ -27,6 +27,9 @@ impl Saving {
     pub fn begin_turn(&mut self, scope: &mut Scope) {
         self.receipts.time_saving(scope);
         self.release_held(scope);
+        if scope.view.is_serving && scope.view.is_current {
+            scope.ctx.budget.begin_serving(scope.view.clock_ms);
+        }
         scope.ctx.pass_totals_on(!scope.view.is_serving);
     }
 
