@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use tidewater_fees::Budget;
 use tidewater_rules::{
-    ArmVote, Board, Fragment, FragmentId, GatewayId, Hash, Holdings, PublicKey, Record, Recovered, Refusal, Schedule,
-    Slot, Transaction,
+    ArmVote, Board, Fragment, FragmentId, GatewayId, Hash, Holdings, Predecessor, PublicKey, Record, Recovered,
+    Refusal, Schedule, Slot, Transaction,
 };
 use tidewater_safety::Chain;
 use tidewater_saving::BEHIND;
@@ -72,6 +73,11 @@ impl Node {
     /// A fragment above the last checkpoint.
     pub fn fragment(&self, hash: &Hash) -> Option<Arc<Fragment>> {
         self.base.chain.link(hash).map(|link| link.fragment.clone())
+    }
+
+    /// Its own account of its fees.
+    pub fn budget(&self) -> &Budget<Client> {
+        &self.base.ctx.saving.budget
     }
 
     /// The time by a source that does not come the way of the log, and so is not late with it.
@@ -298,6 +304,10 @@ impl Machine for Node {
             self.gateway.as_ref().is_some_and(|gateway| gateway.saving.knows(&self.base.chain, transaction))
         };
         transactions.iter().map(knows).collect()
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.gateway.as_ref().is_some_and(|gateway| gateway.saving.holds(name))
     }
 
     fn gather_period(&self) -> Span {

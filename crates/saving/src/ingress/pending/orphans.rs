@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use tidewater_fees::Payer;
 use tidewater_rules::{Predecessor, Refusal, Slot, Transaction};
 use tidewater_safety::{Chain, Loser, Seen};
 
@@ -71,7 +72,7 @@ impl Outbox {
     }
 
     /// The waiting item that one of its own clients has sent, with its offset.
-    fn own_item(&self, named: Predecessor) -> Option<(u64, &Item)> {
+    pub(super) fn own_item(&self, named: Predecessor) -> Option<(u64, &Item)> {
         let offset = *self.waiting.get(&named.id)?;
         let item = &self.queue[(offset - self.front) as usize];
         (!item.is_adopted() && Predecessor::from(&item.transaction) == named).then_some((offset, item))
@@ -113,7 +114,7 @@ impl Outbox {
     }
 
     /// Queues the predecessors that orphans have lost with `losers`. The orphans must have been reviewed.
-    pub fn rescue_predecessors(&mut self, ctx: &Context, chain: &Chain, seen: &Seen, losers: &[Loser]) {
+    pub fn rescue_predecessors(&mut self, ctx: &mut Context, chain: &Chain, seen: &Seen, losers: &[Loser]) {
         if losers.is_empty() {
             return;
         }
@@ -130,8 +131,9 @@ impl Outbox {
         for transaction in entries_up_to(wanted, losers) {
             if lacks(self, (&transaction).into()) {
                 // One that came with an appeal would go to the running leader only.
-                self.resolve(&transaction.id(), State::Done).for_each(drop);
+                self.drop_adopted(&transaction.id());
                 self.push(ctx, STRANGERS, None, transaction);
+                self.fund_again(ctx, self.end() - 1, Payer::Nobody);
             }
         }
         let parked = std::mem::take(&mut self.orphans.parked);
@@ -161,7 +163,7 @@ impl Outbox {
             let item = &mut self.queue[(offset - self.front) as usize];
             if item.is_adopted() {
                 let id = item.transaction.id();
-                self.resolve(&id, State::Done).for_each(drop);
+                self.drop_adopted(&id);
             } else {
                 item.is_parked = true;
                 self.clients.parked(client, &item.transaction);
