@@ -18,6 +18,20 @@ All that lost were only argued.
 | Evidence that comes after the start | It is stored, and stops the next start | Stopping a running ledger: the first height is signed at once anyway, and after an agreed fork any holder of an old block could stop it. |
 | A first start | The same rule, but no longer than the chain is old, and at least 3 s | No check, as before: `init` on emptied replicas founded a second ledger beside running gateways. |
 
+## Cost
+
+Seconds until the replicas were ready, with three replicas and eight gateways as processes on a busy machine, in one run each.
+
+| Start | 0.6.0 | `a1b08578` |
+| --- | --: | --: |
+| The first, of all nodes | 2.2 | 0.5 |
+| One replica beside two that run (three tries) | 0.2 to 1.8 | 0.2 to 1.9 |
+| All nodes after a kill | 2.1 | 3.0 |
+| The same with one gateway down | 2.0 | 5.1 |
+| The same with every gateway down | 2.0 | 21.9 |
+
+The first row differs by the chance of an election. Each gateway and follower also replaces one small file for each block, in the background. A replica that restarts beside a leader has it commit one empty entry.
+
 ## The model
 
 `crates/ledger/src/raft/model/gateways.rs` adds blocks and eight gateways to [the model of rejoining](when-a-replica-may-go-on.md#the-model). Any number of replicas may forget anything. Each block

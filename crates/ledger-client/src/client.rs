@@ -80,7 +80,8 @@ pub(crate) struct Shared {
     pub held: Mutex<Held>,
     dialers: Vec<Dialer>,
     line: Line,
-    idle: Mutex<BTreeMap<Path, Vec<Link>>>,
+    /// By where they go, and by whether their hello had a key.
+    idle: Mutex<BTreeMap<(Path, bool), Vec<Link>>>,
     /// Until when each replica is avoided for a failed call, unless it has served one since. By [`Route`], since a path
     /// that carries a reader's requests may not carry a batch.
     lost_until: [Mutex<Vec<Option<Instant>>>; 2],
@@ -181,6 +182,11 @@ impl Client {
         Client { key: Some(key), gate, ..self }
     }
 
+    /// For calls on behalf of users. A replica paces a stranger's reads, and not those that a gateway makes for itself.
+    pub fn for_users(self) -> Client {
+        Client { key: None, ..self }
+    }
+
     /// After this long (10 s by default) a call tries no further replica.
     pub fn with_timeout(self, timeout: Duration) -> Client {
         Client { timeout, ..self }
@@ -228,7 +234,7 @@ impl Client {
 
     async fn link_on(&self, path: Path, patience: Duration) -> io::Result<Link> {
         self.shared.requests.fetch_add(1, Relaxed);
-        let idle = std::iter::from_fn(|| self.shared.idle.lock().get_mut(&path)?.pop());
+        let idle = std::iter::from_fn(|| self.shared.idle.lock().get_mut(&(path, self.key.is_some()))?.pop());
         if let Some(mut link) = { idle }.find_map(|mut link| link.is_reusable().then_some(link)) {
             link.patience = patience;
             return Ok(link);
@@ -247,7 +253,7 @@ impl Client {
 
     fn release(&self, path: Path, link: Link) {
         let mut idle = self.shared.idle.lock();
-        let links = idle.entry(path).or_default();
+        let links = idle.entry((path, self.key.is_some())).or_default();
         if links.len() < MAX_IDLE_LINKS {
             links.push(link);
         }

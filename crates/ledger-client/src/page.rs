@@ -125,7 +125,11 @@ impl Client {
             };
             match page {
                 Ok(page) => return Ok(Some(page)),
-                Err(error) => attempts.failed(error).await?,
+                // Without the epoch that checks it, the page is as good as lost.
+                Err(error) => match error.downcast() {
+                    Ok(lost @ Error::Lost(_)) => return Err(lost),
+                    other => attempts.failed(other.map_or_else(|error| error, io::Error::other)).await?,
+                },
             }
         }
     }

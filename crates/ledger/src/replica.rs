@@ -61,7 +61,7 @@ use crate::{
 };
 
 const JOURNAL: &str = "raft";
-const PING_EVERY: Duration = Duration::from_millis(250);
+pub(crate) const PING_EVERY: Duration = Duration::from_millis(250);
 /// With this round trip a reading of another's clock is off by 750 ms at worst, which is within the clocks' tolerance.
 const FARTHEST_CLOCK: Duration = Duration::from_secs(1);
 const WATCH_EVERY: Duration = Duration::from_millis(50);
@@ -187,7 +187,7 @@ pub(crate) struct Shared {
     raft: Mutex<Result<Raft, String>>,
     /// What its journal is marked with.
     pub owner: Hash,
-    /// The highest block that had a file at the start.
+    /// The highest block that it had had before this start.
     pub found_height: u64,
     pub seen: Seen,
     stop: CancellationToken,
@@ -245,7 +245,7 @@ impl Replica {
         (0..shared.base.genesis().ledger.len()).for_each(|replica| shared.spawn(shared.clone().ping(replica)));
         shared.peers.others().for_each(|replica| shared.spawn(shared.clone().probe(replica)));
         shared.spawn(shared.clone().log_hangs(dir));
-        shared.spawn(shared.clone().store_seen());
+        shared.spawn(shared.clone().store_heights());
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(quorum::run(shared.clone()));
         shared.spawn(restore_stage(shared.clone()));
@@ -338,8 +338,9 @@ impl Shared {
         let open = |location| Archive::open(location, &base.chain().hash.to_string());
         let archives = settings.archives.iter().map(open).collect::<io::Result<_>>()?;
         let history = History::open(&settings, &base, me, &files)?;
-        let found_height = files.highest_block().max(history.floor().height);
-        let head: Option<Arc<Record>> = files.decode(Key::Block(found_height));
+        let filed_height = files.highest_block().max(history.floor().height);
+        let head: Option<Arc<Record>> = files.decode(Key::Block(filed_height));
+        let found_height = filed_height.max(files.decode(Key::Height).unwrap_or(0));
         let genesis_ms = genesis.time_ms;
         let last_block_ms = head.as_ref().map_or(genesis_ms, |head| head.block().time_ms);
         Ok(Shared {

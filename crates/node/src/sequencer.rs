@@ -199,7 +199,7 @@ async fn start(
         log,
         settler,
         ledger: tidewater_ledger_client::PageCache::new(
-            ledger.clone().with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
+            ledger.clone().for_users().with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
             CLIENT_LEDGER_PAGES,
         ),
         registration,

@@ -27,13 +27,15 @@ impl Settler {
 impl Tasks<'_> {
     /// As a follower, the block after `held` from a bulletin, or else the ledger's latest. A bulletin's block
     /// counts only if it names `held` as its parent, so no peer can lead the node to a second ledger.
-    pub async fn next_head_of_follower(&self, held: Block) -> Result<(Head, Option<Arc<Bulletin>>), Error> {
+    ///
+    /// The node has dealt with the blocks up to `done`, which is below `held` after a restart or a failure.
+    pub async fn next_head_of_follower(&self, held: Block, done: u64) -> Result<(Head, Option<Arc<Bulletin>>), Error> {
         let mut bulletins = self.shared.bulletin.subscribe();
         let mut height_reaches = async |height: u64| {
             let reached = bulletins.wait_for(|latest| latest.as_ref().is_some_and(|latest| latest.height() >= height));
             reached.await.ok().and_then(|latest| latest.clone()).expect("the settler holds the sender")
         };
-        let call = async || self.next_head(held.height).await.map(|head| (head, None));
+        let call = async || self.next_head(done).await.map(|head| (head, None));
         // Until the relay is seen to deliver, the ledger is asked at once.
         tokio::select! {
             biased;
@@ -41,6 +43,7 @@ impl Tasks<'_> {
             head = call() => return head,
         }
         let patience = bulletin_patience(self.shared.client.genesis(), &held, self.ledger_ms(), rand::random());
+        let patience = if done == held.height { patience } else { Duration::ZERO };
         let told = async {
             let bulletin = height_reaches(held.height + 1).await;
             let block = bulletin.block_after(&held)?.clone();

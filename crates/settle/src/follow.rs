@@ -1,10 +1,12 @@
 //! Following the ledger's blocks, and what they bring: epochs, settlement and slashings.
 
 mod adoption;
+mod openings;
 mod skip;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use tidewater_inbox::{Action, OrderId, Query, Request, Standing};
 use tidewater_ledger_client::{Cursor, Error, Head};
 use tidewater_rules::{Block, FragmentId, GatewayId, Position, SignedBlock, SignedEpoch, Slot};
@@ -21,6 +23,8 @@ pub const OVERDUE: Duration = Duration::from_secs(5);
 const RECORD_EVERY: Duration = Duration::from_millis(900);
 /// The most blocks that are read back from the latest, towards one that the ledger has lost.
 const MAX_AFTER_GAP: usize = 1_024;
+/// After a long absence a node lacks hundreds of epochs.
+const EPOCHS_AT_ONCE: usize = 8;
 
 #[derive(Default)]
 struct Progress {
@@ -45,7 +49,7 @@ impl Tasks<'_> {
             }
             {
                 let mut status = self.shared.status.lock();
-                status.connected = result.is_ok();
+                (status.connected, status.is_cut_off) = (result.is_ok(), result.is_err());
                 status.contradiction.take_if(|_| result.is_ok());
             }
             if std::mem::replace(&mut warned, result.is_err()) != result.is_err() {
@@ -71,10 +75,9 @@ impl Tasks<'_> {
     }
 
     async fn next_block(&self, progress: &mut Progress) -> Result<(), Error> {
-        let held =
-            self.shared.block.lock().filter(|held| held.height == progress.height && !self.shared.config.gateway);
-        let (head, bulletin) = match held {
-            Some(held) => self.next_head_of_follower(held).await?,
+        let held = *self.shared.block.lock();
+        let (head, bulletin) = match held.filter(|_| !self.shared.config.gateway) {
+            Some(held) => self.next_head_of_follower(held, progress.height).await?,
             None => (self.next_head(progress.height).await?, None),
         };
         let block = head.block.value;
@@ -103,7 +106,7 @@ impl Tasks<'_> {
             self.skip_to(start).await?;
         }
         self.shared.tip.send_replace(block.tip.position);
-        self.settle(&head, progress).await?;
+        self.settle(&head, held.filter(|held| held.height + 1 == block.height), progress).await?;
         {
             let mut status = self.shared.status.lock();
             (status.height, status.settled) = (block.height, block.settled);
@@ -176,7 +179,7 @@ impl Tasks<'_> {
     pub async fn learn_epochs(&self, start: Option<Slot>, newest: u64) -> Result<(), Error> {
         let (shared, kept) = (self.shared, kept_slots(&self.shared.schedule()));
         let first_end = shared.client.genesis().first_epoch().end_slot;
-        let (mut slot, mut fetched) = (start.unwrap_or(self.own_settled_slot()).saturating_sub(kept), Vec::new());
+        let mut slot = start.unwrap_or(self.own_settled_slot()).saturating_sub(kept);
         loop {
             let known = shared.epochs.lock().schedule.epoch(slot).map(|epoch| (epoch.number, epoch.end_slot));
             let (number, end_slot) = match known {
@@ -184,9 +187,10 @@ impl Tasks<'_> {
                 // A longer lookahead can reach back to the genesis's epoch, which the ledger has never published.
                 Err(_) if slot < first_end => (0, first_end),
                 Err(_) => {
-                    let Some(epoch) = shared.client.epoch_at(slot).await? else { break };
-                    fetched.push(epoch.clone());
-                    (epoch.value.number, epoch.value.end_slot)
+                    let run = self.fetch_epochs(slot, newest).await?;
+                    let Some(last) = run.last().map(|last| (last.value.number, last.value.end_slot)) else { break };
+                    self.take_epochs(run).await?;
+                    last
                 }
             };
             if number >= newest {
@@ -194,7 +198,16 @@ impl Tasks<'_> {
             }
             slot = end_slot;
         }
-        self.take_epochs(fetched).await
+        Ok(())
+    }
+
+    /// The epoch of `slot`, and some of those that follow it up to `newest`. One that fails ends the run.
+    async fn fetch_epochs(&self, slot: Slot, newest: u64) -> Result<Vec<Arc<SignedEpoch>>, Error> {
+        let client = &self.shared.client;
+        let Some(first) = client.epoch_at(slot).await? else { return Ok(Vec::new()) };
+        let later = (first.value.number + 1..=newest).take(EPOCHS_AT_ONCE).map(|number| client.epoch(number));
+        let later = join_all(later).await.into_iter().map_while(|epoch| epoch.ok()?);
+        Ok([first].into_iter().chain(later).collect())
     }
 
     /// What its peers have given it and the ledger has settled needs no epochs any more, and the archives may have lost them.
@@ -213,12 +226,13 @@ impl Tasks<'_> {
         added.map(drop).map_err(|why| self.refuse(why))
     }
 
-    /// Gives the store each block up to `head` that settles something new.
-    async fn settle(&self, head: &Head, progress: &mut Progress) -> Result<(), Error> {
+    /// Gives the store each block up to `head` that settles something new. The node may know its `parent`.
+    async fn settle(&self, head: &Head, parent: Option<Block>, progress: &mut Progress) -> Result<(), Error> {
         let latest = &head.block.value;
         progress.settled = progress.settled.max(self.log.settled_position());
         while progress.settled < latest.tip.position {
-            let blocks = if latest.height == progress.height + 1 {
+            let is_next = parent.is_some_and(|parent| parent.tip.position <= progress.settled);
+            let blocks = if is_next || latest.height == progress.height + 1 {
                 vec![head.block.clone()]
             } else {
                 match self.shared.client.block_for(Cursor::after(progress.settled)).await {

@@ -42,7 +42,7 @@ impl Kept {
         self.raise(block);
     }
 
-    fn raise(&self, block: &Arc<SignedBlock>) {
+    pub fn raise(&self, block: &Arc<SignedBlock>) {
         let mut kept = self.block.lock();
         if kept.as_ref().is_none_or(|kept| kept.value.height < block.value.height) {
             self.file.put(block);

@@ -119,6 +119,10 @@ pub enum Update {
 pub struct Status {
     /// Whether the last attempt to follow the ledger worked.
     pub connected: bool,
+    /// Whether it has failed. Neither is true before the first has ended.
+    pub is_cut_off: bool,
+    /// The settled log is over a minute behind the final one.
+    pub is_late: bool,
     /// How the ledger has contradicted what this node holds, until it is followed again.
     pub contradiction: Option<String>,
     /// Of the latest block seen.
@@ -376,6 +380,7 @@ impl Settler {
         tokio::select! {
             () = tasks.updates.closed() => {}
             () = tasks.follow() => {}
+            () = tasks.watch_settlement() => {}
             () = tasks.catch_up() => {}
             () = tasks.salvage() => {}
             () = tasks.report() => {}

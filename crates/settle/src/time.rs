@@ -1,7 +1,7 @@
 //! Keeping the ledger's time. The inbox judges whose turn it is by that time, so a gateway posts by it too, and no
 //! difference between the clocks stops settlement.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -12,19 +12,28 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 use crate::Tasks;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// A reading counts until another replica's is this much newer.
+const READING_LIFE: Duration = Duration::from_secs(3);
 
-/// The last reading, carried forward by the monotonic clock.
+/// Each replica's last reading, carried forward by the monotonic clock.
 #[derive(Default)]
-pub struct LedgerTimes(Mutex<Option<(Instant, Times)>>);
+pub struct LedgerTimes(Mutex<BTreeMap<usize, (Instant, Times)>>);
 
 impl LedgerTimes {
+    /// By the median, since one replica's time is wrong for a while after its machine was suspended. It is then behind, so of
+    /// two the later counts.
     pub fn now(&self) -> Times {
-        self.0.lock().map(|(read_at, times)| times.after(read_at.elapsed())).unwrap_or_default()
+        let mut times = Vec::from_iter(self.0.lock().values().map(|(read_at, times)| times.after(read_at.elapsed())));
+        times.sort_by_key(|times| times.ledger_ms);
+        let median = times.get(times.len() / 2).copied().unwrap_or_default();
+        Times { gateways_ms: median.gateways_ms.or_else(|| times.iter().find_map(|it| it.gateways_ms)), ..median }
     }
 
-    fn note(&self, times: Times) {
+    fn note(&self, replica: usize, times: Times) {
         if times.ledger_ms.is_some() {
-            *self.0.lock() = Some((Instant::now(), times));
+            let mut readings = self.0.lock();
+            readings.retain(|_, (read_at, _)| read_at.elapsed() < READING_LIFE);
+            readings.insert(replica, (Instant::now(), times));
         }
     }
 }
@@ -47,7 +56,7 @@ impl Tasks<'_> {
             loop {
                 beats.tick().await;
                 if let Ok((times, question)) = client.times_and_question(replica, report).await {
-                    self.shared.times.note(times);
+                    self.shared.times.note(replica, times);
                     self.shared.last.hear(replica, question);
                 }
             }
@@ -65,9 +74,23 @@ impl Tasks<'_> {
 
     /// A follower only asks, on the one connection that it keeps.
     pub async fn read_time(&self) {
-        let client = &self.shared.client;
-        if let Ok(times) = client.times(client.usual_replica(), || None).await {
-            self.shared.times.note(times);
+        let replica = self.shared.client.usual_replica();
+        if let Ok(times) = self.shared.client.times(replica, || None).await {
+            self.shared.times.note(replica, times);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_replica_whose_time_is_behind_does_not_set_the_nodes() {
+        let (times, hour_ms) = (LedgerTimes::default(), 3_600_000);
+        for (replica, hours) in [(0, 5), (2, 1), (1, 5), (2, 1)] {
+            times.note(replica, Times { ledger_ms: Some(hours * hour_ms), gateways_ms: None });
+            assert_eq!(times.now().ledger_ms.map(|ms| ms / hour_ms), Some(5));
         }
     }
 }

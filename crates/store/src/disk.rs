@@ -66,8 +66,9 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Sets room aside beyond the end of a small file, if the file system can.
     fn reserve(&self);
-    /// Frees the whole blocks within `bytes`, if the file system can. They then read as zeros.
-    fn discard(&self, bytes: Range<u64>);
+    /// Frees the whole blocks within `bytes`, which then read as zeros. Fails with [`io::ErrorKind::Unsupported`] if the file
+    /// system cannot punch holes.
+    fn discard(&self, bytes: Range<u64>) -> io::Result<()>;
     fn identity(&self) -> io::Result<Identity>;
     fn modified(&self) -> io::Result<SystemTime>;
 
@@ -269,16 +270,20 @@ impl DiskFile for OsFile {
         let _ = rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, RESERVE_BYTES);
     }
 
-    fn discard(&self, bytes: Range<u64>) {
+    #[cfg(target_os = "linux")]
+    fn discard(&self, bytes: Range<u64>) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
         let start = bytes.start.next_multiple_of(BLOCK_BYTES as u64);
-        let length = (bytes.end - bytes.end % BLOCK_BYTES as u64).saturating_sub(start);
-        if length > 0 {
-            #[cfg(target_os = "linux")]
-            {
-                use rustix::fs::{FallocateFlags, fallocate};
-                _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE | FallocateFlags::PUNCH_HOLE, start, length);
-            }
+        match (bytes.end - bytes.end % BLOCK_BYTES as u64).saturating_sub(start) {
+            0 => Ok(()),
+            length => fallocate(&self.file, FallocateFlags::KEEP_SIZE | FallocateFlags::PUNCH_HOLE, start, length)
+                .map_err(|error| naming(&self.path)(error.into())),
         }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn discard(&self, _: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     fn modified(&self) -> io::Result<SystemTime> {

@@ -233,7 +233,8 @@ impl Salvage {
                 optional(disk.remove(&cut.path))?;
                 deleted.push(*number);
             } else if std::mem::replace(&mut cut.freed_below, needed) < needed {
-                disk.open(&cut.path, Mode::Write)?.discard(cut.unread_below.into()..needed.into());
+                // Where that fails, the room comes back with the whole file.
+                disk.open(&cut.path, Mode::Write)?.discard(cut.unread_below.into()..needed.into()).ok();
             }
         }
         // A file keeps its room for as long as it is open.

@@ -66,6 +66,19 @@ impl Log {
         })
     }
 
+    /// The first block above `height` that an opening in the final log carries, beyond the settled log's end.
+    pub fn opening_block_above(&self, height: u64) -> Result<Option<Arc<SignedBlock>>, ReadError> {
+        self.reading(|cursor| {
+            let height = height.max(cursor.settled.header.ledger_height);
+            let number = cursor.seek(|header| header.ledger_height > height)?;
+            if number >= cursor.finalized.rows {
+                return Ok(None);
+            }
+            let row = cursor.row(number)?;
+            Ok(cursor.fragment(row.fragment)?.opening().and_then(|opening| opening.block.clone()))
+        })
+    }
+
     /// The block that the settled log ends with.
     pub fn last_block(&self) -> Result<Arc<SignedBlock>, ReadError> {
         self.reading(|cursor| Ok(block_of(cursor, cursor.settled.rows.saturating_sub(1))?.1))

@@ -85,8 +85,8 @@ impl DiskFile for CountingFile {
         self.file.reserve();
     }
 
-    fn discard(&self, bytes: std::ops::Range<u64>) {
-        self.file.discard(bytes);
+    fn discard(&self, bytes: std::ops::Range<u64>) -> io::Result<()> {
+        self.file.discard(bytes)
     }
 
     fn identity(&self) -> io::Result<Identity> {

@@ -40,6 +40,7 @@ struct Switches {
     failing_syncs: AtomicBool,
     garbling: AtomicBool,
     no_direct_io: AtomicBool,
+    no_holes: AtomicBool,
     /// One more than the number of changes left before the power goes; zero if it stays on.
     fuse: AtomicU64,
     dead: AtomicBool,
@@ -142,6 +143,11 @@ impl FaultDisk {
     /// Writing, and creating or growing a file, fail for lack of space.
     pub fn set_full(&self, on: bool) {
         self.switches.full.store(on, SeqCst);
+    }
+
+    /// No hole can be punched, as on NFS before 4.2.
+    pub fn set_no_holes(&self, on: bool) {
+        self.switches.no_holes.store(on, SeqCst);
     }
 
     /// A write that does not grow its file needs no space, as on ext4 or XFS.
@@ -296,10 +302,12 @@ impl DiskFile for FaultFile {
         self.file.reserve();
     }
 
-    fn discard(&self, bytes: Range<u64>) {
-        if self.switches.change().is_ok() {
-            self.file.discard(bytes);
+    fn discard(&self, bytes: Range<u64>) -> io::Result<()> {
+        if self.switches.no_holes.load(SeqCst) {
+            return Err(io::ErrorKind::Unsupported.into());
         }
+        self.switches.change()?;
+        self.file.discard(bytes)
     }
 
     fn identity(&self) -> io::Result<Identity> {

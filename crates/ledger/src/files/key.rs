@@ -94,6 +94,8 @@ pub enum Key {
     Counted,
     /// The height of the last block that others have [shown](crate::raft::seen) the replica.
     Seen,
+    /// The height of the last block that the replica has had, which outlives damage to that block's pack.
+    Height,
 }
 
 pub fn piece_folder(folder: u64) -> String {
@@ -117,6 +119,7 @@ impl Key {
             Key::Pruned => "pruned".into(),
             Key::Counted => "counted".into(),
             Key::Seen => "seen".into(),
+            Key::Height => "height".into(),
         }
     }
 
@@ -158,7 +161,7 @@ impl Extent {
             Key::Block(height) | Key::Leaves(height) => height <= self.height,
             Key::Epoch(number) => number <= self.epoch,
             Key::Piece(piece) => piece.first <= self.tip,
-            Key::Floor | Key::Mark(_) | Key::Lacking | Key::Pruned | Key::Counted | Key::Seen => false,
+            Key::Floor | Key::Mark(_) | Key::Lacking | Key::Pruned | Key::Counted | Key::Seen | Key::Height => false,
         }
     }
 }

@@ -16,7 +16,7 @@ use tidewater_rules::Slot;
 use tidewater_store::{BLOCK_BYTES, Blocks, Disk, Mode};
 
 use super::{
-    Extent, Key,
+    Extent, Key, Lack,
     key::{NUMBERS_PER_FOLDER, SLOTS_PER_FOLDER, piece_folder},
     pace::Pace,
     packs::{Kind, PackId},
@@ -49,13 +49,20 @@ impl Loose {
         self.disk.create_dir(&self.dir.join(folder))
     }
 
-    /// `None` if there is no such file, and `Some(None)` if it is damaged or unreadable.
-    pub fn read(&self, key: Key) -> Option<Option<Bytes>> {
+    pub fn read(&self, key: Key) -> Result<Bytes, Lack> {
         let bytes = match self.disk.read(&self.path(key)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-            bytes => Bytes::from(bytes.unwrap_or_default()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(Lack::Absent),
+            bytes => Bytes::from(bytes.map_err(Lack::Unreadable)?),
         };
-        Some(frame::payload(&bytes).ok().map(|payload| bytes.slice(payload)))
+        frame::payload(&bytes).map(|payload| bytes.slice(payload)).map_err(|_| Lack::Damaged)
+    }
+
+    /// Whether the file system says that it cannot punch holes. One that is full or fails says nothing of that.
+    pub fn lacks_holes(&self) -> bool {
+        let path = self.dir.join("tmp/hole");
+        let punched = self.disk.open(&path, Mode::Write).and_then(|file| file.discard(0..BLOCK_BYTES as u64));
+        self.disk.remove(&path).ok();
+        punched.is_err_and(|error| error.kind() == io::ErrorKind::Unsupported)
     }
 
     /// Whether the file is there in its whole length. Only its header is read.

@@ -41,11 +41,24 @@ pub struct Files {
     packs: Arc<Packs>,
     pace: Arc<Pace>,
     is_packing: Arc<AtomicBool>,
+    /// Pruning would free nothing of a pack, so files stay loose.
+    lacks_holes: bool,
     written_piece_bytes: Arc<AtomicU64>,
     /// See [`Files::doubts`]. Each is a file on the disk, which bounds them.
     doubtful: Arc<Mutex<BTreeSet<Key>>>,
     /// Keeps the folder locked until the last write has ended.
     _claim: Arc<dyn Send + Sync>,
+}
+
+/// Why a file was not read.
+#[derive(Debug)]
+pub enum Lack {
+    Absent,
+    Damaged,
+    /// It is there, or has a name there, and reading it has failed.
+    Unreadable(io::Error),
+    /// An error hides whether it is there.
+    Unknown(io::Error),
 }
 
 /// Runs disk or CPU work off the runtime's threads.
@@ -65,14 +78,20 @@ fn piece(key: Key) -> Option<PieceId> {
 impl Files {
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, claim: Arc<dyn Send + Sync>) -> io::Result<Files> {
         let dir = Arc::<Path>::from(dir);
-        let (loose, packs) = (Loose::open(disk.clone(), dir.clone())?.into(), Packs::new(disk, dir.clone()).into());
+        let (loose, packs) = (Arc::new(Loose::open(disk.clone(), dir.clone())?), Packs::new(disk, dir.clone()).into());
+        let lacks_holes = loose.lacks_holes();
+        if lacks_holes {
+            tracing::info!("the file system cannot punch holes, so each file of history takes an inode of its own");
+        }
         let (pace, is_packing, written_piece_bytes, doubtful) = Default::default();
-        Ok(Files { dir, loose, packs, pace, is_packing, written_piece_bytes, doubtful, _claim: claim })
+        Ok(Files { dir, loose, packs, pace, is_packing, lacks_holes, written_piece_bytes, doubtful, _claim: claim })
     }
 
-    /// From now on, history is written to packs. Releases up to 0.5.0 cannot read those.
-    pub fn begin_packing(&self) {
-        self.is_packing.store(true, SeqCst);
+    /// From now on, history is written to packs, unless this says that the file system does not allow it. Releases up to
+    /// 0.5.0 cannot read those.
+    pub fn begin_packing(&self) -> bool {
+        self.is_packing.store(!self.lacks_holes, SeqCst);
+        !self.lacks_holes
     }
 
     fn pack(&self, key: Key) -> Option<Arc<Pack>> {
@@ -81,14 +100,20 @@ impl Files {
 
     /// `None` if the file is missing, damaged or unreadable.
     pub fn read(&self, key: Key) -> Option<Bytes> {
-        let found = match self.loose.read(key) {
-            Some(Some(payload)) => Some(payload),
-            loose => self.pack(key).and_then(|pack| pack.read(key)).or(loose)?,
-        };
-        if found.is_none() {
-            self.doubtful.lock().insert(key);
-        }
-        found
+        self.try_read(key).ok()
+    }
+
+    fn try_read(&self, key: Key) -> Result<Bytes, Lack> {
+        self.loose.read(key).or_else(|loose| {
+            let packed = match self.pack(key).map_or(Err(Lack::Absent), |pack| pack.read(key)) {
+                Ok(payload) => return Ok(payload),
+                Err(lack) => lack,
+            };
+            if [&loose, &packed].iter().any(|lack| matches!(lack, Lack::Damaged | Lack::Unreadable(_))) {
+                self.doubtful.lock().insert(key);
+            }
+            Err(if matches!(packed, Lack::Absent | Lack::Damaged) { loose } else { packed })
+        })
     }
 
     pub fn decode<T: BorshDeserialize>(&self, key: Key) -> Option<T> {
@@ -160,19 +185,32 @@ impl Files {
 
     /// Moves a loose file into its pack, and deletes it once it has come back from there. One that is damaged stays.
     pub fn repack(&self, key: Key) -> io::Result<()> {
-        let (Some(id), Some(Some(payload))) = (PackId::of(key), self.loose.read(key)) else { return Ok(()) };
+        let (Some(id), Ok(payload)) = (PackId::of(key), self.loose.read(key)) else { return Ok(()) };
         let pack = self.packs.get(id);
         // One that is there may be from just before a crash, or of another ledger.
-        if pack.read(key).flatten().is_some() { pack.sync() } else { pack.append(key, &payload, &self.pace) }?;
-        if pack.read(key).flatten().is_none_or(|packed| packed != payload) {
+        if pack.read(key).is_ok() { pack.sync() } else { pack.append(key, &payload, &self.pace) }?;
+        if !pack.read(key).is_ok_and(|packed| packed == payload) {
             return Err(io::Error::other(format!("{} does not come back from its pack unchanged", key.name())));
         }
         self.loose.remove(key)
     }
 
     pub async fn load(&self, key: Key) -> Option<Bytes> {
+        self.try_load(key).await.ok()?
+    }
+
+    /// `None` if the file is missing or damaged. An error may pass, and hide a sound one.
+    pub async fn try_load(&self, key: Key) -> io::Result<Option<Bytes>> {
         let files = self.clone();
-        blocking(move || files.read(key)).await
+        let load = move || match files.try_read(key) {
+            Ok(payload) => Ok(Some(payload)),
+            Err(Lack::Absent | Lack::Damaged) => Ok(None),
+            Err(Lack::Unreadable(error) | Lack::Unknown(error)) => {
+                files.pack(key).inspect(|pack| pack.retry_scan());
+                Err(error)
+            }
+        };
+        blocking(load).await
     }
 
     pub async fn store(&self, key: Key, payload: Bytes) -> io::Result<()> {
@@ -180,10 +218,12 @@ impl Files {
         blocking(move || files.write(key, &payload)).await
     }
 
-    /// The highest block that has a file, readable or not.
+    /// The highest block that is known to have a file, readable or not. A pack's name shows only that its first was signed, so
+    /// the replica also keeps a [note](Key::Height).
     pub fn highest_block(&self) -> u64 {
         let loose = self.loose.highest_block();
-        match loose.max(self.packs.list(Kind::Blocks).rev().find_map(|id| self.packs.get(id).keys().pop())) {
+        let newest = self.packs.list(Kind::Blocks).next_back();
+        match loose.max(newest.map(|id| self.packs.get(id).keys().pop().unwrap_or(id.first_key()))) {
             Some(Key::Block(height)) => height,
             _ => 0,
         }

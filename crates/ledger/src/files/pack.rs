@@ -12,13 +12,14 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
+    time::Instant,
 };
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_store::{BLOCK_BYTES, Blocks, Disk, DiskFile, Identity, Mode};
 
-use super::{Key, pace::Pace, record};
+use super::{Key, Lack, pace::Pace, record};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// The most that a scan reads at once.
@@ -38,6 +39,8 @@ struct Index {
     end: u64,
     /// The scan could not read a block, which may be the head of a last copy.
     is_incomplete: bool,
+    /// From when a scan that was incomplete may be made again.
+    rescan_at: Option<Instant>,
     /// A record whose end is missing.
     cut_short: Option<Range<u64>>,
     /// The folder has been synced since the scan.
@@ -58,7 +61,7 @@ pub struct Pack {
 
 fn scan(file: &dyn DiskFile, size: u64) -> Index {
     let (mut places, mut offset, mut is_incomplete, mut cut_short) = (BTreeMap::new(), 0, false, None);
-    let (mut window, mut wanted) = (Blocks::default(), BLOCK_BYTES);
+    let (mut window, mut wanted, began) = (Blocks::default(), BLOCK_BYTES, Instant::now());
     while offset < size {
         window.resize(wanted);
         let (start, read) = (offset, file.read_at(offset, &mut window));
@@ -80,7 +83,9 @@ fn scan(file: &dyn DiskFile, size: u64) -> Index {
         let is_dense = offset - start < (read + SCAN_BYTES / 8) as u64;
         wanted = if is_dense { SCAN_BYTES.min(2 * wanted) } else { BLOCK_BYTES };
     }
-    Index { places, stamp: None, end: offset, is_incomplete, cut_short, is_named: false }
+    // A bad sector stays bad, so scans get only a tenth of the time.
+    let rescan_at = is_incomplete.then(|| began + 10 * began.elapsed());
+    Index { places, stamp: None, end: offset, is_incomplete, rescan_at, cut_short, is_named: false }
 }
 
 impl Pack {
@@ -116,31 +121,53 @@ impl Pack {
         self.open(Mode::ReadDirect).map_or(Vec::new(), |(_, index)| index.places.keys().copied().collect())
     }
 
-    /// Where a file lies, by the index alone.
+    /// Where a file lies, by the index alone. `None` also if that cannot be told.
     pub fn find(&self, key: Key) -> Option<Range<u64>> {
-        let (_, index) = self.open(Mode::ReadDirect).ok()?;
-        index.places.get(&key).cloned()
+        self.locate(key).ok()?
     }
 
-    /// Up to `most` bytes of a record, if it begins with its head.
-    fn read_place(&self, key: Key, place: &Range<u64>, most: u64) -> Option<Vec<u8>> {
+    /// `None` only if the file is surely not there.
+    fn locate(&self, key: Key) -> io::Result<Option<Range<u64>>> {
+        let (_, index) = match self.open(Mode::ReadDirect) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            opened => opened?,
+        };
+        match index.places.get(&key) {
+            None if index.is_incomplete => {
+                Err(io::Error::other(format!("part of {} is unreadable", self.path.display())))
+            }
+            place => Ok(place.cloned()),
+        }
+    }
+
+    /// Has the next use scan the pack again if part of it was unreadable, since that may have passed.
+    pub fn retry_scan(&self) {
+        let mut index = self.index.lock();
+        if index.rescan_at.take_if(|at| *at <= Instant::now()).is_some() {
+            index.stamp = None;
+        }
+    }
+
+    /// Up to `most` bytes of a record. `None` unless it begins with its head.
+    fn read_place(&self, key: Key, place: &Range<u64>, most: u64) -> io::Result<Option<Vec<u8>>> {
         let mut blocks = vec![0; most.min(place.end - place.start) as usize];
-        self.disk.open(&self.path, Mode::Read).ok()?.read_exact_at(place.start, &mut blocks).ok()?;
-        (record::head(&blocks, place.start)? == (key, place.clone())).then_some(blocks)
+        self.disk.open(&self.path, Mode::Read)?.read_exact_at(place.start, &mut blocks)?;
+        Ok((record::head(&blocks, place.start) == Some((key, place.clone()))).then_some(blocks))
     }
 
     pub fn holds(&self, key: Key) -> bool {
-        self.find(key).is_some_and(|place| self.read_place(key, &place, BLOCK).is_some())
+        self.find(key).is_some_and(|place| matches!(self.read_place(key, &place, BLOCK), Ok(Some(_))))
     }
 
-    /// `None` if it has no such file, and `Some(None)` if that is damaged or unreadable.
-    pub fn read(&self, key: Key) -> Option<Option<Bytes>> {
-        let mut place = self.find(key)?;
+    pub fn read(&self, key: Key) -> Result<Bytes, Lack> {
+        let locate = || self.locate(key).map_err(Lack::Unknown)?.ok_or(Lack::Absent);
+        let mut place = locate()?;
         loop {
-            let payload = self.read_place(key, &place, u64::MAX).and_then(record::payload);
+            let blocks = self.read_place(key, &place, u64::MAX).map_err(Lack::Unreadable);
+            let payload = blocks.and_then(|blocks| blocks.and_then(record::payload).ok_or(Lack::Damaged));
             // It may have been removed or replaced just now.
-            if payload.is_some() || std::mem::replace(&mut place, self.find(key)?) == place {
-                return Some(payload);
+            if payload.is_ok() || std::mem::replace(&mut place, locate()?) == place {
+                return payload;
             }
         }
     }
@@ -187,7 +214,7 @@ impl Pack {
         };
         let named = if is_named { Ok(()) } else { self.sync_folder() };
         let prepared =
-            named.and_then(|()| write(place.start + BLOCK, body)).inspect_err(|_| file.discard(place.clone()));
+            named.and_then(|()| write(place.start + BLOCK, body)).inspect_err(|_| _ = file.discard(place.clone()));
         let is_headless = prepared.is_err();
         let written = prepared.and_then(|()| write(place.start, head));
         let mut index = self.index.lock();
@@ -211,19 +238,20 @@ impl Pack {
         copies.sort_by_key(|copy| copy.start);
         index.places.extend(copies.pop().map(|later| (key, later)));
         drop(index);
-        copies.into_iter().for_each(|earlier| file.discard(earlier));
+        copies.into_iter().for_each(|earlier| _ = file.discard(earlier));
         Ok(())
     }
 
-    /// Frees a file's room, which takes none. After a crash the file may be back.
+    /// Frees a file's room, which takes none. After a crash the file may be back. If no hole can be punched, the room comes back
+    /// with the pack's last file.
     pub fn remove(&self, key: Key) -> io::Result<()> {
-        self.find(key).ok_or(io::ErrorKind::NotFound)?;
+        self.open(Mode::ReadDirect)?.1.places.get(&key).ok_or(io::ErrorKind::NotFound)?;
         let (file, mut index) = self.open(Mode::WriteDirect)?;
         let place = index.places.remove(&key).ok_or(io::ErrorKind::NotFound)?;
         // The head goes first, so that no crash leaves it without the rest. The lock keeps a scan from finding it again.
-        file.discard(place.start..place.start + BLOCK);
+        file.discard(place.start..place.start + BLOCK).ok();
         drop(index);
-        file.discard(place);
+        file.discard(place).ok();
         self.remove_if_empty()
     }
 

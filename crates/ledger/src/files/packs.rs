@@ -49,7 +49,7 @@ impl PackId {
             Key::Leaves(height) => Some(PackId(Kind::Leaves, height / NUMBERS_PER_PACK)),
             Key::Epoch(number) => Some(PackId(Kind::Epochs, number / NUMBERS_PER_PACK)),
             Key::Piece(piece) => Some(PackId(Kind::Pieces, piece.first.slot.0 / SLOTS_PER_PACK)),
-            Key::Floor | Key::Mark(_) | Key::Lacking | Key::Pruned | Key::Counted | Key::Seen => None,
+            Key::Floor | Key::Mark(_) | Key::Lacking | Key::Pruned | Key::Counted | Key::Seen | Key::Height => None,
         }
     }
 

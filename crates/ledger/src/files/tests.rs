@@ -211,3 +211,61 @@ fn the_files_of_every_release_before_packs_move_into_a_few_unchanged() {
         assert!(stored.iter().all(|(key, payload)| files.read(*key).unwrap() == payload));
     }
 }
+
+#[tokio::test]
+async fn an_error_is_not_taken_for_absence_and_hides_a_file_only_while_it_lasts() {
+    let ((dir, path, places), disk) = (one_pack(), FaultDisk::new());
+    let (key, aside) = (places[0].0, path.with_extension("aside"));
+    disk.set_unreadable(&path, 0..1);
+    let files = packing(dir.path(), disk.clone());
+    files.try_load(key).await.unwrap_err();
+    disk.set_unreadable(&path, 0..0);
+    let is_back = async { while files.load(key).await.is_none() {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), is_back).await.unwrap();
+    assert!(files.try_load(piece_at(9)).await.unwrap().is_none());
+
+    // A link to itself cannot be opened, like any file once the process is out of descriptors.
+    fs::rename(&path, &aside).and_then(|()| std::os::unix::fs::symlink(&path, &path)).unwrap();
+    files.try_load(key).await.unwrap_err();
+    assert_ne!(files.remove(key).unwrap_err().kind(), io::ErrorKind::NotFound);
+    fs::rename(&aside, &path).unwrap();
+    assert!(has(&files, key));
+}
+
+#[test]
+fn where_no_hole_can_be_punched_each_removed_file_still_frees_its_room() {
+    let ((dir, path, places), disk) = (one_pack(), FaultDisk::new());
+    disk.set_no_holes(true);
+    let files = packing(dir.path(), disk);
+    let bytes = || data_files(dir.path()).unwrap().iter().map(|file| file.metadata().unwrap().len()).sum::<u64>();
+    (20..30).map(piece_at).for_each(|key| files.write(key, &contents(key)).unwrap());
+    places.iter().for_each(|(key, _)| files.remove(*key).unwrap());
+    assert!(!path.exists(), "the pack that an earlier release has left");
+    for key in (20..30).map(piece_at) {
+        let before = bytes();
+        files.remove(key).unwrap();
+        assert!(before - bytes() >= contents(key).len() as u64);
+    }
+}
+
+/// The file is cut to each short length, and zeroed from there on, before or while it moves.
+#[test]
+fn a_block_that_is_damaged_during_its_move_into_a_pack_never_becomes_another() {
+    let dir = tempdir().unwrap();
+    let (old, files) = (open(dir.path(), Arc::new(OsDisk)), packing(dir.path(), Arc::new(OsDisk)));
+    for height in 0..160 {
+        let (key, payload) = (Key::Block(height), [7; 100]);
+        old.write(key, &payload).unwrap();
+        let file = fs::File::options().write(true).open(dir.path().join(key.name())).unwrap();
+        let damage =
+            || file.set_len(height / 4).and_then(|()| file.set_len(if height & 1 == 0 { height / 4 } else { 4_096 }));
+        (height & 2 == 0).then(|| damage().unwrap());
+        thread::scope(|scope| {
+            scope.spawn(|| damage().unwrap());
+            files.repack(key).unwrap();
+        });
+        for files in [&files, &open(dir.path(), Arc::new(OsDisk))] {
+            assert!(files.read(key).is_none_or(|found| found == payload[..]), "{height}");
+        }
+    }
+}

@@ -45,6 +45,12 @@ const PATROL_FILES: u32 = 50;
 /// How often a replica that lacks much looks for an archive to go on from.
 const SKIP_EVERY: Duration = Duration::from_secs(5);
 pub const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3_600);
+/// How the error begins for a file that a replica may have, and fails to read. Other replicas get only its text.
+const UNREADABLE: &str = "a replica's disk fails to read";
+
+fn is_unreadable(error: &io::Error) -> bool {
+    error.to_string().starts_with(UNREADABLE)
+}
 
 pub struct Healing {
     pub census: Mutex<Census>,
@@ -76,18 +82,26 @@ impl Shared {
     pub async fn ask_others(&self, key: Key, is_worth_asking: impl Fn(usize) -> bool) -> Result<Bytes, Miss> {
         let mut sources = Vec::from_iter(self.peers.others().filter(|replica| is_worth_asking(*replica)));
         sources.sort_by_key(|&replica| replica != self.healing.source.load(Relaxed));
-        let mut refusals = 0;
+        let (mut refusals, mut unreadable) = (0, None);
         for replica in sources {
             match self.peers.call(replica, &Message::Fetch(key), &[]).await {
                 Ok(((), bytes)) => {
                     self.healing.source.store(replica, Relaxed);
                     return Ok(bytes);
                 }
-                Err(error) => refusals += usize::from(is_refusal(&error)),
+                Err(error) => {
+                    refusals += usize::from(is_refusal(&error));
+                    unreadable = Some(error).filter(is_unreadable).or(unreadable);
+                }
             }
         }
-        let error = io::Error::other(format!("no replica in reach has {key:?}"));
-        Err(if refusals == self.peers.others().count() { Miss::lost(error) } else { Miss::unknown(error) })
+        let absence = match unreadable {
+            _ if refusals < self.peers.others().count() => Absence::Unknown,
+            Some(_) => Absence::Unreadable,
+            None => Absence::Lost,
+        };
+        let error = unreadable.unwrap_or_else(|| io::Error::other(format!("no replica in reach has {key:?}")));
+        Err(Miss { error, absence })
     }
 
     /// Fetches a file that should be here, and says how storing it went.
@@ -105,29 +119,35 @@ impl Shared {
     /// A file for another replica, which may have no archive or another.
     pub async fn file_for_peer(&self, key: Key) -> io::Result<Bytes> {
         match self.own_file(key).await {
-            None if self.history.floor().has(key) => archived(self, key).await,
-            bytes => Ok(bytes.ok_or(io::ErrorKind::NotFound)?),
+            Ok(Some(bytes)) => Ok(bytes),
+            own if self.history.floor().has(key) => archived(self, key).await.map_err(|next| own.err().unwrap_or(next)),
+            own => own.and(Err(io::ErrorKind::NotFound.into())),
         }
     }
 
-    /// A file that should exist, from here alone.
-    pub async fn own_file(&self, key: Key) -> Option<Bytes> {
-        let bytes = self.files.load(key).await;
-        if bytes.is_none() {
+    /// A file that should exist, from here alone. `None` if it is missing or damaged.
+    async fn own_file(&self, key: Key) -> io::Result<Option<Bytes>> {
+        let bytes = self.files.try_load(key).await;
+        if !matches!(bytes, Ok(Some(_))) {
             self.note_unreadable(key, self.files.doubts(key));
         }
-        bytes
+        bytes.map_err(|error| io::Error::other(format!("{UNREADABLE} {}: {error}", key.name())))
     }
 
     /// A file that should exist, from wherever it is.
     pub async fn file(&self, key: Key) -> io::Result<Bytes> {
-        match self.own_file(key).await {
-            Some(bytes) => Ok(bytes),
-            None if self.history.floor().has(key) => match archived(self, key).await {
-                Err(error) => self.ask_replicas(key).await.map_err(|_| error),
-                bytes => bytes,
-            },
-            None => Ok(self.fetch(key).await?.0),
+        let own = match self.own_file(key).await {
+            Ok(Some(bytes)) => return Ok(bytes),
+            _ if !self.history.floor().has(key) => return Ok(self.fetch(key).await?.0),
+            own => own.err(),
+        };
+        match archived(self, key).await {
+            // What the archives have lost is not called lost while a disk that fails may have the last copy.
+            Err(error) => self
+                .ask_replicas(key)
+                .await
+                .map_err(|miss| own.or(Some(miss.error).filter(is_unreadable)).unwrap_or(error)),
+            bytes => bytes,
         }
     }
 
@@ -330,7 +350,7 @@ pub async fn scrub(shared: Arc<Shared>) {
             let keys = shared.own_files(height).await;
             skipped = skipped.or(keys.is_none().then_some(height));
             for key in keys.unwrap_or_default() {
-                let bytes = shared.own_file(key).await.map_or(0, |bytes| bytes.len());
+                let bytes = shared.own_file(key).await.ok().flatten().map_or(0, |bytes| bytes.len());
                 sleep(Duration::from_secs_f64(bytes as f64 / shared.settings.scrub_bytes_per_s as f64)).await;
             }
         }

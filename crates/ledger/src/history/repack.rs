@@ -22,7 +22,9 @@ pub async fn run(shared: Arc<Shared>) {
     let is_final = |state: &crate::state::State| state.unsigned.is_empty();
     let is_due = |state: &_| is_final(state) && state.inbox.schedule().newest_terms().rules >= PACKED_RULES;
     states.wait_for(is_due).await.map(drop).expect("the sender lives as long as the replica");
-    shared.files.begin_packing();
+    if !shared.files.begin_packing() {
+        return;
+    }
     while let Err(error) = repack_all(&shared).await {
         tracing::warn!(%error, "cannot move a file into a pack, and will try again");
         sleep(RETRY).await;

@@ -75,6 +75,8 @@ struct Other {
     probed_by_at: Option<Instant>,
     word: Option<(Instant, Word)>,
     answered_at: Option<Instant>,
+    /// When it last answered that its Raft node runs.
+    took_part_at: Option<Instant>,
     /// When its machine first refused a call after that.
     refused_at: Option<Instant>,
     trip: Duration,
@@ -150,10 +152,10 @@ impl Contacts {
         if word.takes_part && word.heirs.is_none() && !self.heirs.contains(&(word.from as u64)) {
             self.heirs.clear();
         }
-        self.others
-            .get_mut(word.from)
-            .into_iter()
-            .for_each(|other| (other.answered_at, other.refused_at) = (Some(now), None));
+        if let Some(other) = self.others.get_mut(word.from) {
+            (other.answered_at, other.refused_at) = (Some(now), None);
+            other.took_part_at = Some(now).filter(|_| word.takes_part).or(other.took_part_at);
+        }
     }
 
     pub fn note_refusal(&mut self, replica: usize, now: Instant) {
@@ -175,6 +177,14 @@ impl Contacts {
     pub fn heard_by_any(&self, now: Instant) -> BTreeSet<u64> {
         let told = self.others.iter().filter_map(|other| other.word(now)).flat_map(|word| word.heard.iter().copied());
         told.chain(self.heard(now)).collect()
+    }
+
+    /// The places of those that answer, but have long taken no entry, as on a full disk. It has been listening `since` then.
+    pub fn idle(&self, since: Instant, now: Instant) -> BTreeSet<u64> {
+        let is_idle = |other: &Other| {
+            other.word(now).is_some_and(|word| !word.takes_part) && other.took_part_at.unwrap_or(since) + SILENCE <= now
+        };
+        (0..).zip(&self.others).filter(|(_, other)| is_idle(other)).map(|(place, _)| place).collect()
     }
 
     /// Whether another replica has for some time had a block above `height`.

@@ -83,6 +83,11 @@ pub async fn run(shared: Arc<Shared>) {
         let (needed, heirs) = (Needed::by(present.membership()), shared.contacts.lock().heirs.clone());
         let mut heard = shared.contacts.lock().heard_by_any(now);
         heard.insert(shared.me as u64);
+        // While all answer, a start needs no entry. Once one is silent it does, and those that take none are of no help.
+        if heard.len() < replicas {
+            let working = &heard - &shared.contacts.lock().idle(shared.started, now);
+            heard = if working.len() >= majority { working } else { heard };
+        }
         // One that has just started has not been listening, but those who were bound have.
         let is_silence_long = now >= shared.started + SILENCE
             || !needed.bound.is_empty()

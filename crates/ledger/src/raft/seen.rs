@@ -6,7 +6,10 @@
 
 use std::{
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
@@ -16,17 +19,17 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{LastBlock, Question, link::invalid};
 use tidewater_rules::{SignedBlock, Verify, encode};
-use tokio::{sync::watch, time::sleep};
+use tokio::time::sleep;
 
 use super::inquiry::Inquiry;
 use crate::{
     files::{Files, Key},
     history::{Mark, Stores},
-    replica::Shared,
+    replica::{PING_EVERY, Shared},
 };
 
 const POLL: Duration = Duration::from_millis(50);
-/// After a failure of the disk, or of an archive.
+/// After an archive's failure.
 const RETRY: Duration = Duration::from_secs(1);
 
 /// What one replica tells the others.
@@ -39,7 +42,7 @@ pub struct Heights {
 }
 
 pub struct Seen {
-    shown: watch::Sender<u64>,
+    shown: AtomicU64,
     /// By place, [`Heights::marked`] as each replica last told it. The archives keep their marks, so these are not stored, and
     /// the archive of another ledger stops nothing once it is out of the settings.
     marked: Mutex<Vec<u64>>,
@@ -49,12 +52,12 @@ pub struct Seen {
 
 impl Seen {
     pub fn open(files: &Files, replicas: usize) -> Seen {
-        let shown = watch::Sender::new(files.decode(Key::Seen).unwrap_or(0));
+        let shown = AtomicU64::new(files.decode(Key::Seen).unwrap_or(0));
         Seen { shown, marked: Mutex::new(vec![0; replicas]), inquiry: Mutex::default() }
     }
 
     pub fn shown(&self) -> u64 {
-        *self.shown.borrow()
+        self.shown.load(SeqCst)
     }
 
     pub fn marked(&self) -> u64 {
@@ -62,7 +65,7 @@ impl Seen {
     }
 
     fn raise(&self, height: u64) {
-        self.shown.send_if_modified(|shown| std::mem::replace(shown, height.max(*shown)) < height);
+        self.shown.fetch_max(height, SeqCst);
     }
 
     pub fn heights(&self, me: usize) -> Heights {
@@ -108,16 +111,24 @@ impl Shared {
         Ok(())
     }
 
-    /// Keeps the height that it was shown on its disk. Nothing waits for that, since the disk may hang.
-    pub async fn store_seen(self: Arc<Self>) {
-        let mut shown = self.seen.shown.subscribe();
-        let mut stored = self.files.load(Key::Seen).await.and_then(|bytes| u64::try_from_slice(&bytes).ok());
-        while let Ok(height) = shown.wait_for(|height| *height > stored.unwrap_or(0)).await.map(|height| *height) {
-            match self.files.store(Key::Seen, encode(&height).into()).await {
-                Ok(()) => stored = Some(height),
-                Err(_) => sleep(RETRY).await,
+    /// Keeps the height that it was shown, and its own, on its disk. Nothing waits for that, since the disk may hang.
+    pub async fn store_heights(self: Arc<Self>) {
+        let keep = async |key, height: fn(&Shared) -> u64| {
+            let mut stored = 0;
+            loop {
+                let height = height(&self);
+                if height > stored && self.raise_note(key, height).await.is_ok() {
+                    stored = height;
+                }
+                self.next_beat(PING_EVERY).await;
             }
-        }
+        };
+        tokio::join!(keep(Key::Seen, |it| it.seen.shown()), keep(Key::Height, Shared::height));
+    }
+
+    async fn raise_note(&self, key: Key, height: u64) -> io::Result<()> {
+        let noted = self.files.load(key).await.and_then(|bytes| u64::try_from_slice(&bytes).ok());
+        if noted >= Some(height) { Ok(()) } else { self.files.store(key, encode(&height).into()).await }
     }
 
     /// Reads every archive's marks for each question of the inquiry. It never returns.

@@ -7,7 +7,7 @@ use tidewater_inbox::Posting;
 use tidewater_ledger_client::{Client, Error, Offer, PIECE_BYTES, system_clock};
 use tidewater_rules::{
     Basis, Certificate, Entries, Fragment, Genesis, Header, Offence, Opening, Schedule, SecretKey, Segment,
-    SignedHeader, Slot, Transaction, Vote, VoteKind,
+    SignedBlock, SignedHeader, Slot, Transaction, Vote, VoteKind,
 };
 
 pub const GATEWAYS: u32 = 8;
@@ -21,11 +21,18 @@ pub struct Chain {
     pub tip: Header,
     /// The header of every fragment made.
     pub headers: Vec<Header>,
+    /// What the next opening carries.
+    pub block: Option<Arc<SignedBlock>>,
 }
 
 impl Chain {
     pub fn new(genesis: &Genesis) -> Chain {
-        Chain { schedule: Schedule::new(genesis.clone()), tip: Header::genesis(&genesis.chain()), headers: Vec::new() }
+        Chain {
+            schedule: Schedule::new(genesis.clone()),
+            tip: Header::genesis(&genesis.chain()),
+            headers: Vec::new(),
+            block: None,
+        }
     }
 
     pub fn leader(&self, slot: Slot) -> SecretKey {
@@ -45,8 +52,8 @@ impl Chain {
     pub fn extend(&mut self, slot: Slot, contents: impl IntoIterator<Item = Entries>) -> Segment {
         let (chain, mut fragments) = (*self.schedule.chain(), Vec::new());
         for entries in contents {
-            let opening = (slot, Opening::new(Vec::new(), Basis::Closing(self.tip)));
-            let opening = (slot > self.tip.slot).then_some(opening);
+            let opening = Opening::new(Vec::new(), Basis::Closing(self.tip));
+            let opening = (slot > self.tip.slot).then(|| (slot, Opening { block: self.block.take(), ..opening }));
             let fragment = Fragment::sign(&chain, &self.leader(slot), &self.tip, opening, entries, false);
             self.tip = fragment.header().header;
             self.headers.push(self.tip);

@@ -100,3 +100,22 @@ async fn a_lagging_journal_beside_two_lost_ones_signs_no_height_again() {
     cluster.settle().await;
     cluster.check().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pack_that_has_lost_its_last_blocks_does_not_let_an_older_journal_sign_them_again() {
+    let mut cluster = Cluster::running(3).await;
+    stop_all(&mut cluster).await;
+    let files = |cluster: &Cluster| [0, 1, 2].map(|n| ["raft", "blocks/0.pack"].map(|name| cluster.data(n).join(name)));
+    let older = files(&cluster).map(|paths| paths.map(|path| (fs::read(&path).unwrap(), path)));
+    let mut cluster = cluster.started().await;
+    let later = cluster.status(0).height + 20;
+    until(|| (0..3).all(|n| cluster.status(n).height > later)).await;
+    stop_all(&mut cluster).await;
+    for [(journal, journal_path), (pack, pack_path)] in older {
+        fs::write(journal_path, journal).unwrap();
+        let mut damaged = fs::read(&pack_path).unwrap();
+        damaged[pack.len()..].fill(0xff);
+        fs::write(pack_path, damaged).unwrap();
+    }
+    all_refuse(&mut cluster, "would fork the blocks up to").await;
+}

@@ -354,6 +354,21 @@ async fn one_of_five_waits_for_all_the_others_unless_they_commit_without_it() {
     mended(&cluster, starting).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_five_restarts_beside_a_dead_one_and_a_full_disk() {
+    let mut cluster = Cluster::running(5).await;
+    let [leader, crashing, _, full, dead] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.stop(dead).await;
+    cluster.nodes[full].disk.set_full(true);
+    until(|| cluster.status(leader).voted_out.len() == 2).await;
+    cluster.stop(crashing).await;
+    cluster.start(crashing).await;
+    cluster.settle().await;
+    cluster.nodes[full].disk.set_full(false);
+    mended(&cluster, full).await;
+    cluster.check().await;
+}
+
 /// The entry that the leader is asked for cannot be committed, since two disks take nothing.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_has_asked_for_an_entry_rejoins_once_all_have_answered() {

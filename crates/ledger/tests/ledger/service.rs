@@ -62,7 +62,10 @@ async fn followers_share_one_rate_of_reading_and_hold_up_nobody_else() {
     assert!(tokio::time::timeout(Duration::from_secs(1), unproved).await.is_err());
     let report = || Some(ClockReport::sign(&cluster.genesis.chain(), &key(0), 1));
     within(async { while client(0).times(0, report).await.is_err() {} }).await;
-    within(read(client(0))).await;
+    let gateway = client(0);
+    within(read(gateway.clone())).await;
+    assert!(tokio::time::timeout(Duration::from_secs(1), read(gateway.clone().for_users())).await.is_err());
+    within(read(gateway)).await;
     assert!(client(21).latest().await.unwrap().is_some());
 }
 

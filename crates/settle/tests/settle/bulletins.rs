@@ -53,6 +53,56 @@ async fn a_follower_that_is_told_nothing_more_learns_of_a_slashing_from_the_ledg
     until(|| follower.settler.schedule().slashed().len() == 1 && !follower.seen.lock().offences.is_empty()).await;
 }
 
+/// With a client that reaches no replica.
+fn cut_off(cluster: &Cluster, n: u32) -> Node {
+    let cut = Arc::new(Cut::default());
+    cut.0.send_replace(true);
+    let client = Client::new(cluster.genesis.clone()).with_gate(key(n).public(), Some(cut));
+    let client = client.with_timeout(Duration::from_millis(200));
+    node_with(cluster, n, |dir| settler_on(client, n, dir, Settings::default(), Arc::new(OsDisk)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_restarts_without_the_ledger_goes_on_by_bulletins() {
+    let slow = |genesis: &mut Genesis| genesis.block_ms = 2_000;
+    let mut cluster = Cluster::plan(1, 1, slow).started().await;
+    let (gateway, follower) = (node(&cluster, 0, Settings::default()), node(&cluster, 20, Settings::default()));
+    until(|| folder(&cluster, 20).join("ledger.state").exists()).await;
+    follower.stop().await;
+    let follower = cut_off(&cluster, 20);
+    let batch = cluster.chain.small(Slot(1));
+    [&gateway, &follower].iter().for_each(|node| append(&node.writer, &batch));
+    cluster.chain.post(&cluster.client, &batch).await;
+    relay_until(&gateway, &follower, || follower.log.settled_position() == cluster.chain.tip.position()).await;
+    settles(&cluster, &follower).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_without_the_ledger_settle_by_the_blocks_in_openings_and_say_when_settlement_is_far_behind() {
+    let mut cluster = Cluster::plan(1, 60, |_| {}).started().await;
+    let nodes = [0, 20].map(|n| cut_off(&cluster, n));
+    let mut add = async |slot, is_posted: bool| {
+        let batch = cluster.chain.small(Slot(slot));
+        nodes.iter().for_each(|node| append(&node.writer, &batch));
+        if is_posted {
+            cluster.chain.post(&cluster.client, &batch).await;
+            cluster.settled().await;
+            cluster.chain.block = Some(cluster.client.latest().await.unwrap().unwrap().block);
+        }
+        cluster.chain.tip
+    };
+    add(1, true).await;
+    add(2, true).await;
+    add(50, true).await;
+    until(|| nodes.iter().all(|node| node.log.settled_position().slot == Slot(2) && node.settler.status().is_late))
+        .await;
+    let settled = add(51, true).await;
+    add(52, false).await;
+    for node in &nodes {
+        until(|| node.log.settled_position() == settled.position() && !node.settler.status().is_late).await;
+    }
+}
+
 #[test]
 fn a_block_that_comes_late_leaves_less_patience_for_the_next() {
     let (genesis, zero) =

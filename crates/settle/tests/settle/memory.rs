@@ -389,7 +389,8 @@ async fn an_absent_gateway_rejoins_only_once_its_peers_have_brought_it_further_t
     let nonce = async || cluster.client.nonce(key(GATEWAYS).public()).await.unwrap();
     assert_eq!(nonce().await, 0);
 
-    let mut peers = Chain { schedule: cluster.chain.schedule.clone(), tip: cluster.chain.tip, headers: Vec::new() };
+    let mut peers =
+        Chain { schedule: cluster.chain.schedule.clone(), tip: cluster.chain.tip, ..Chain::new(&cluster.genesis) };
     append(&absent.writer, &peers.small(peers.tip.slot));
     within(async {
         // It may have a turn left to post in, which shows its life as well.

@@ -221,6 +221,23 @@ async fn a_reader_is_told_that_a_missing_or_damaged_piece_is_lost_and_not_that_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn what_the_archive_has_lost_is_not_called_lost_while_a_replica_fails_to_read_its_own_copy() {
+    let ([dir], archives) = folders();
+    let cluster = with_archives(3, &archives, 0).await;
+    cluster.pruned().await;
+    let piece = stored(&cluster.objects(dir.path()), "pieces").remove(0);
+    let copy = cluster.data(0).join(&piece.name);
+    fs::remove_file(&piece.path).unwrap();
+    fs::create_dir_all(copy.with_file_name("")).and_then(|()| std::os::unix::fs::symlink(&copy, &copy)).unwrap();
+    // It asks each replica several times, and keeps any one's word of a loss.
+    let client = cluster.client.clone().with_timeout(Duration::from_secs(2));
+    let is_lost = async || matches!(client.promise(0).await.unwrap_err(), tidewater_ledger_client::Error::Lost(_));
+    assert!(!is_lost().await);
+    fs::remove_file(&copy).unwrap();
+    within(async { while !is_lost().await {} }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nothing_is_pruned_to_one_plain_folder_however_often_it_is_named() {
     let ([dir, other], [first, second]) = folders();
     let link = other.path().join("link");
