@@ -42,6 +42,9 @@ reaches three gateways, and the 20 s never run out. The inquiry is the product's
 | The product's | No height is signed twice in 1,000 runs |
 | Go on without waiting for answers, as 0.6.0 did | Signs a height twice at seed 380 |
 | Ignore what gateways show | At seed 8 |
-| Also take an operator's word on a restored folder | At seed 18,168. No gateway has a later block there, so it is part of the stated bound. |
+| Ignore the other replicas' files of blocks | At seed 18,168 |
+
+The model first had no files of blocks, and forked at seed 18,168. A false word of an operator was blamed for that, wrongly. All replicas had gone back a few terms and lost no block. One later got its newer folder back, whose log had a higher term
+and fewer blocks. The product's older check of the others' files refuses that log, so the model got that check too. Its operators give only true words.
 
 The model cannot show why answers must be younger than the other processes: its restarted replica never counts itself as bound, where a real one reads that from its snapshot.

@@ -16,10 +16,12 @@ Guessing the height from the bytes after the last sound head lost: those may be 
 
 ## J5: ready beside a silently damaged pack
 
-It repeats by construction: a start reads no closed pack whose size and time are unchanged. No check at a start can close that. Only reading every byte finds such damage, and a sector can rot just after it was read, so "ready" could still not vouch for it.
-What can vouch is the new replica, which is not ready until it has fetched and checked every file. So the manual now says to keep an old disk until its replacement is ready.
+The tester "ledger" showed it as a loss. Two replicas had one bad bit each in the same piece. Both were ready, `doctor` found nothing, and the operator discarded the third disk.
+A start reads only heads. Readiness cannot close that: reading every byte takes minutes to days, and a sector can rot just after it was read.
+So a replica now tells how far its first scrub has come, and `doctor` says to discard no other disk until it is through. The manual also says to keep an old disk until its replacement is ready, which has then fetched and checked every file.
+Two bad copies of one file and a third that is destroyed unasked are still a loss. The test is `files::a_replica_says_that_it_has_files_to_read_back_…`, and the case `replica-is-ready-with-a-rotten-piece-and-its-last-copy-is-discarded`.
 
 ## J44: a second block 84 during a move into packs
 
-It did not repeat. `a_block_that_is_damaged_during_its_move_into_a_pack_never_becomes_another` cuts a loose block to each length up to 40 bytes, the trial's `TWLG` included, with and without zeros after it, before and during the move. The product read either the true block or none.
+It did not repeat, in the tester's 26,040 reads of blocks through two migrations or in a test. `a_block_that_is_damaged_during_its_move_into_a_pack_never_becomes_another` cuts a loose block to each length up to 40 bytes, the trial's `TWLG` included, with and without zeros after it, before and during the move. The product read either the true block or none.
 It takes no frame under 16 bytes, and its checksum covers the version and the length, so that of an empty frame is not zero. The trial's own reader had neither guard. That run's folders are gone, so its cause stays an inference.

@@ -178,6 +178,10 @@ pub struct Status {
     pub posted: u64,
     /// It holds all data of the blocks up to this height.
     pub whole_height: u64,
+    /// It has not read its files up to this block since it started, so some may be damaged. Only the replica's own API tells this.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub unchecked_height: u64,
     /// Files fetched from other replicas since it started.
     pub healed: u64,
     /// Why it is not ready.

@@ -25,6 +25,7 @@ mod raft;
 mod replica;
 mod serve;
 mod state;
+mod underway;
 mod unfinished;
 mod upload;
 

@@ -74,6 +74,8 @@ pub enum Message {
     },
     /// The [`Heights`](crate::raft::seen::Heights) of the blocks that it knows to exist elsewhere.
     Seen,
+    /// Nothing, once it is not sending this piece to the caller.
+    AwaitPiece(PieceId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -289,6 +291,10 @@ async fn answer(shared: &Shared, peer: PublicKey, message: Message, body: Bytes)
             reply(answer.map_err(io::Error::other)?)
         }
         Message::Store(id) => reply(shared.files.store(Key::Piece(id), body).await?),
+        Message::AwaitPiece(id) => {
+            shared.until_sent(&peer, id).await;
+            reply(())
+        }
         Message::PiecesAfter(tip) => reply(shared.pieces_after(tip).await),
         Message::Fetch(key) => Ok((reply(())?.0, shared.file_for_peer(key).await?)),
         Message::Endorse(height) => {

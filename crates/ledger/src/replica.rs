@@ -350,7 +350,7 @@ impl Shared {
             uploads: Uploads::new(replicas),
             trees: Trees::default(),
             seen: Seen::open(&files, replicas),
-            healing: Healing::new(history.floor().extent()),
+            healing: Healing::new(history.floor().extent(), found_height),
             archives,
             history,
             clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms).with_genesis(genesis_ms)),
@@ -442,7 +442,15 @@ impl Shared {
             .or(lacks_vote.then(|| "it was voted out, and has no vote yet".into()))
             .or(lacks_files.then(|| "it is counting its files, or fetching those that it lacks".into()))
             .map(|why| if self.journal.hangs() { "its disk does not answer".into() } else { why });
-        Status { ready: waiting_for.is_none(), waiting_for, voted_out, history: self.history.status(), ..status }
+        let unchecked_height = self.healing.unchecked();
+        Status {
+            ready: waiting_for.is_none(),
+            waiting_for,
+            voted_out,
+            history: self.history.status(),
+            unchecked_height,
+            ..status
+        }
     }
 
     /// Here `ready` says only that it takes part in Raft, as it must to lead and seal. See [`Shared::report`].

@@ -32,6 +32,7 @@ use crate::{
     peer::{Message, is_refusal},
     raft::replay::Mismatch,
     replica::Shared,
+    underway::Underway,
 };
 
 const PARALLEL_FETCHES: usize = 8;
@@ -39,6 +40,8 @@ const RETRY: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 /// How long an accepted piece may still be on its way from the leader.
 const DELIVERY_TIME: Duration = Duration::from_secs(1);
+/// A batch can span the whole schedule, after an outage. Older pieces are fetched without a word to the leader.
+const RECENT_SLOTS: u64 = 256;
 /// The patrol's time for each file, and how many it looks for at once.
 const PATROL_PACE: Duration = Duration::from_millis(10);
 const PATROL_FILES: u32 = 50;
@@ -58,15 +61,32 @@ pub struct Healing {
     /// The replica that gave the last file.
     source: AtomicUsize,
     fetches: Semaphore,
+    /// The files that it is about to fetch, or is fetching.
+    mending: Underway<Key>,
+    /// The scrub has yet to read the blocks up to this one for the first time since the start.
+    unchecked: AtomicU64,
     /// A file could not be read, so the census may have work.
     has_missed: Notify,
 }
 
 impl Healing {
-    pub fn new(floor: Extent) -> Healing {
+    pub fn new(floor: Extent, found_height: u64) -> Healing {
         let (fetches, mut census) = (Semaphore::new(PARALLEL_FETCHES), Census::default());
         census.raise_floor(floor);
-        Healing { census: Mutex::new(census), healed: 0.into(), source: 0.into(), fetches, has_missed: Notify::new() }
+        let (healed, source, mending, has_missed) = Default::default();
+        Healing {
+            census: Mutex::new(census),
+            healed,
+            source,
+            fetches,
+            mending,
+            unchecked: found_height.into(),
+            has_missed,
+        }
+    }
+
+    pub fn unchecked(&self) -> u64 {
+        self.unchecked.load(Relaxed)
     }
 
     pub fn whole(&self) -> u64 {
@@ -164,9 +184,23 @@ impl Shared {
         .await
     }
 
+    /// The leader may still be sending a recent piece. Fetching it too would fill a thin line, and make the next piece late as well.
+    async fn let_leader_finish(&self, key: Key) {
+        let tip = self.views.state.borrow().inbox.tip().slot;
+        if let Key::Piece(id) = key
+            && tip.since(id.first.slot) < RECENT_SLOTS
+            && let Some(leader) = self.status().leader.map(|leader| leader as usize).filter(|leader| *leader != self.me)
+            && self.contacts.lock().heard(Instant::now().into_std()).contains(&(leader as u64))
+        {
+            self.peers.call::<()>(leader, &Message::AwaitPiece(id), &[]).await.ok();
+        }
+    }
+
     /// Gets every one of these files that it can.
     async fn mend(&self, keys: Vec<Key>) -> io::Result<()> {
         let mend = async |key| {
+            let _mending = self.healing.mending.claim(key).await;
+            self.let_leader_finish(key).await;
             let _turn = self.healing.fetches.acquire().await;
             match self.files.load(key).await {
                 Some(_) if !self.files.doubts(key) => Ok(Ok(())),
@@ -353,7 +387,9 @@ pub async fn scrub(shared: Arc<Shared>) {
                 let bytes = shared.own_file(key).await.ok().flatten().map_or(0, |bytes| bytes.len());
                 sleep(Duration::from_secs_f64(bytes as f64 / shared.settings.scrub_bytes_per_s as f64)).await;
             }
+            shared.healing.unchecked.fetch_min(skipped.unwrap_or(height - 1), Relaxed);
         }
+        shared.healing.unchecked.fetch_min(skipped.unwrap_or(0), Relaxed);
         let records_are_back = async {
             while skipped.is_none_or(|height| shared.healing.whole() < height) {
                 sleep(RETRY).await;

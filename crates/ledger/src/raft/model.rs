@@ -39,6 +39,8 @@ enum Rule {
     HearWhoCallsFirst,
     /// Without heeding what the gateways show.
     IgnoreGateways,
+    /// Without heeding the other replicas' files of blocks.
+    IgnoreFiles,
 }
 
 #[derive(Clone, Default)]
@@ -48,6 +50,8 @@ struct Disk {
     noted_commit: Option<LogId>,
     /// The highest block that it was shown or told of.
     seen: usize,
+    /// The highest block that it has a file of.
+    filed: usize,
 }
 
 #[derive(Clone)]
@@ -394,6 +398,7 @@ impl World {
         let node = &mut self.nodes[n];
         node.committed = node.committed.max(entry);
         node.disk.noted_commit = node.disk.noted_commit.max(entry);
+        node.disk.filed = node.disk.filed.max(gateways::published(&node.disk.image, entry));
     }
 
     fn commit(&mut self, n: usize, last: LogId) {

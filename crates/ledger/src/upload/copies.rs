@@ -18,7 +18,12 @@ use tokio::{
 };
 
 use super::stage::Part;
-use crate::{files::Key, peer::Message, replica::Shared};
+use crate::{
+    files::{Key, PieceId},
+    peer::Message,
+    replica::Shared,
+    underway::Underway,
+};
 
 /// The pieces on their way to one replica. One that falls further behind fetches them later.
 const WRITES_PER_REPLICA: usize = 48;
@@ -29,6 +34,8 @@ const RETRY_FAILED: Duration = Duration::from_secs(5);
 
 pub struct Copies {
     writes: Vec<Semaphore>,
+    /// By replica, those that are being sent or synced.
+    sending: Underway<(usize, PieceId)>,
     /// Rises whenever a replica says that it has started, which it may have done on an empty disk.
     starts: Vec<AtomicU64>,
     /// Held from counting a batch's copies until Raft has it.
@@ -39,6 +46,7 @@ impl Copies {
     pub fn new(replicas: usize) -> Copies {
         Copies {
             writes: (0..replicas).map(|_| Semaphore::new(WRITES_PER_REPLICA)).collect(),
+            sending: Underway::default(),
             starts: (0..replicas).map(|_| AtomicU64::new(0)).collect(),
             committing: Mutex::new(()),
         }
@@ -66,6 +74,13 @@ impl Shared {
             copies.starts[replica].fetch_add(1, SeqCst);
         }
         drop(copies.committing.lock().await);
+    }
+
+    /// Waits while this replica is sending a piece to the one with this key. Once a piece is in a batch, no sending of it begins.
+    pub async fn until_sent(&self, key: &PublicKey, piece: PieceId) {
+        if let Some(replica) = self.base.genesis().ledger.iter().position(|replica| replica.key == *key) {
+            self.uploads.copies.sending.until_over((replica, piece)).await;
+        }
     }
 
     /// A part that no majority has synced leaves the stage.
@@ -118,6 +133,7 @@ impl Shared {
             permit = self.uploads.copies.writes[replica].acquire() => permit,
             () = report.closed() => return,
         };
+        let _sending = self.uploads.copies.sending.claim((replica, part.piece.id)).await;
         let mut stored = self.write_to(replica, &part, &bytes).await;
         for _ in 1..WRITE_ATTEMPTS {
             if stored.is_err() && !report.is_closed() {

@@ -188,3 +188,29 @@ async fn a_replica_that_cannot_keep_new_pieces_is_unready_until_it_has_written_t
         tokio::join!(an_unsynced_piece_does_not_count(100, rules), an_unsynced_piece_does_not_count(200_000, rules));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_says_that_it_has_files_to_read_back_until_it_has_mended_a_rotten_one() {
+    let mut cluster = Cluster::plan(3, 1, |_| {}).started().await;
+    let batch = cluster.chain.extend(cluster.chain.now(), [cluster.chain.entries(2, 9_000)]);
+    cluster.chain.post(&cluster.client, &batch).await;
+    cluster.settled().await;
+    crate::faults::mended(&cluster, 0).await;
+    cluster.stop(0).await;
+    // In the record's second block, since a start reads only the first.
+    let pack = stored(&cluster.data(0), "pieces").remove(0).path;
+    let mut bytes = fs::read(&pack).unwrap();
+    bytes[5_000] ^= 1;
+    fs::write(&pack, bytes).unwrap();
+
+    cluster.nodes[0].config.settings.scrub_bytes_per_s = 1;
+    cluster.start(0).await;
+    cluster.all_ready().await;
+    assert!(cluster.status(0).unchecked_height > 0);
+    cluster.stop(0).await;
+    cluster.nodes[0].config.settings.scrub_bytes_per_s = u64::MAX;
+    cluster.start(0).await;
+    until(|| cluster.status(0).unchecked_height == 0 && cluster.status(0).ready).await;
+    cluster.stop_each(&[1, 2]).await;
+    within(async { while cluster.client.promise(0).await.is_err() {} }).await;
+}

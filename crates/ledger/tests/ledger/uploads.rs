@@ -1,15 +1,15 @@
 //! Uploads that are slow, cut short, or made by a liar.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, pin::Pin, sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
 use tidewater_inbox::{Posting, Rejection};
 use tidewater_ledger_client::{
-    Error, MAX_ARRIVING_PIECES, Offer,
+    Direction, Error, Gate, MAX_ARRIVING_PIECES, Offer,
     link::{BULK_PATIENCE, Link, MAX_RESPONSE},
     wire::{Hello, Request, Response},
 };
-use tidewater_rules::{Fragment, Segment, Slot, encode};
+use tidewater_rules::{Fragment, PublicKey, Segment, Slot, encode};
 use tokio::time::timeout;
 
 use crate::common::*;
@@ -260,4 +260,41 @@ async fn postings_for_slots_ahead_of_the_clock_do_not_keep_out_the_clocks_own() 
     let batch = cluster.chain.small(Slot(20));
     cluster.upload(0, &batch).await;
     cluster.post_alone(&batch).await;
+}
+
+/// Each link brings 200 kB a second.
+struct ThinLine;
+
+impl Gate for ThinLine {
+    fn pass(&self, _: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        Box::pin(async {})
+    }
+
+    fn carry(
+        &self,
+        _: Option<PublicKey>,
+        way: Direction,
+        bytes: usize,
+    ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        Box::pin(tokio::time::sleep(Duration::from_micros(if way == Direction::In { 5 * bytes as u64 } else { 0 })))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_does_not_fetch_a_piece_that_the_leader_is_still_sending() {
+    let mut cluster = Cluster::plan(3, 1, |_| {}).started().await;
+    let [_, _, thin] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.stop(thin).await;
+    cluster.nodes[thin].config.gate = Some(Arc::new(ThinLine));
+    cluster.start(thin).await;
+    cluster.all_ready().await;
+    let before = cluster.status(thin).healed;
+    for _ in 0..3 {
+        let batch = cluster.chain.extend(cluster.chain.now(), vec![cluster.chain.entries(4, 50_000); 4]);
+        cluster.chain.post(&cluster.client, &batch).await;
+        cluster.settled().await;
+        crate::faults::mended(&cluster, thin).await;
+    }
+    // On a starved machine the leader may give one up.
+    assert!(cluster.status(thin).healed - before < 3);
 }

@@ -33,6 +33,11 @@ fn entries_of(image: &Image, kind: &'static [u8]) -> impl Iterator<Item = LogId>
     image.entries.values().filter(is_of_kind).map(|entry| entry.log_id)
 }
 
+/// How many blocks have their signatures in a log up to `last`.
+pub(super) fn published(image: &Image, last: Option<LogId>) -> usize {
+    entries_of(image, PUBLISH).filter(|entry| Some(*entry) <= last).count()
+}
+
 impl World {
     pub(super) fn begin_inquiry(&mut self, n: usize) {
         // An operator keeps each folder that is replaced, and can go back to it.
@@ -86,8 +91,7 @@ impl World {
     /// Serves the blocks whose signatures are committed up to `last`.
     pub(super) fn serve_blocks(&mut self, n: usize, last: LogId) {
         let (Some(gateways), image) = (&mut self.gateways, &self.nodes[n].disk.image) else { return };
-        let published = entries_of(image, PUBLISH).filter(|entry| *entry <= last).count();
-        for (below, seal) in entries_of(image, SEAL).take(published).enumerate() {
+        for (below, seal) in entries_of(image, SEAL).take(published(image, Some(last))).enumerate() {
             if let Some(served) = gateways.blocks.get(below) {
                 self.has_forked |= *served != seal;
             } else {
@@ -98,15 +102,16 @@ impl World {
         }
     }
 
-    /// Whether the highest log that a starter has found ends below a block that it was shown or told of.
+    /// Whether the highest log that a starter has found ends below a block that it was shown or told of, or that has a file.
     pub(super) fn lacks_a_seen_block(&mut self, n: usize) -> bool {
         let Node { role: Role::Starting(survey), disk, .. } = &mut self.nodes[n] else { return false };
         let disks = || survey.answers.values().map(|answer| &answer.disk).chain([&*disk]);
         let highest = disks().max_by_key(|disk| disk.image.reach()).unwrap();
         let logged = entries_of(&highest.image, PUBLISH).count();
+        let filed = disks().map(|disk| disk.filed).max().unwrap();
         disk.seen = disks().map(|disk| disk.seen).max().unwrap();
         self.gateways.iter_mut().for_each(|gateways| gateways.refusals += usize::from(logged < disk.seen));
-        logged < disk.seen && self.rule != Rule::IgnoreGateways
+        logged < disk.seen && self.rule != Rule::IgnoreGateways || logged < filed && self.rule != Rule::IgnoreFiles
     }
 }
 
@@ -136,8 +141,8 @@ fn each_wrong_way_to_hear_the_gateways_signs_one_twice() {
     }
 }
 
-/// The stated bound. The silent replica has gone further than any block shows, and overrules the rest when it is back.
+/// All go back a few terms and lose no block. Later one gets its newer folder back, whose log has a higher term and fewer blocks.
 #[test]
-fn a_false_word_of_an_operator_can_still_sign_one_twice() {
-    assert_eq!(run(Rule::TrustAnyWord, 18_168), None);
+fn only_the_others_files_stop_a_log_from_before_a_rollback() {
+    assert!(run(Rule::IgnoreFiles, 18_168).is_none() && run(Rule::Product, 18_168).is_some());
 }

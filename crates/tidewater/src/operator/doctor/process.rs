@@ -28,6 +28,8 @@ pub enum Process {
         status: Option<Box<Status>>,
         /// A replica's, if it has an archive.
         history: Option<HistoryStatus>,
+        /// The last block whose files a replica has not read since its start.
+        unchecked_height: u64,
         release: String,
         readiness: anyhow::Result<()>,
     },
@@ -49,6 +51,7 @@ impl Process {
         let release = status["version"].as_str().unwrap_or_default().into();
         let history = serde_json::from_value(status["history"].clone()).ok();
         Process::Running {
+            unchecked_height: status["unchecked_height"].as_u64().unwrap_or(0),
             status: serde_json::from_value(status).ok(),
             history,
             release,
@@ -95,7 +98,7 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
             Check::Process
                 .wrong(format!("{who} listens at {api}"), "Give this node another api.listen, or stop the other."),
         ],
-        Process::Running { status, history, release, readiness } => {
+        Process::Running { status, history, unchecked_height, release, readiness } => {
             let ready = match readiness {
                 Err(_) if has_left => Check::Ready.note("it takes no transactions, since it has left the schedule"),
                 Err(why) => Check::Ready.wrong(
@@ -115,9 +118,17 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
                 false => Check::Process.note(format!("it runs release {release}, and this program is {own}")),
             };
             let folder = Check::Folder.ok("the node has it open, and watches it");
-            [folder, runs, ready].into_iter().chain(history.as_ref().and_then(judge_pruning)).collect()
+            let files = history.as_ref().and_then(judge_pruning).into_iter().chain(judge_scrub(*unchecked_height));
+            [folder, runs, ready].into_iter().chain(files).collect()
         }
     }
+}
+
+/// A replica is ready once it has found all its files. Only reading them shows that they are sound.
+fn judge_scrub(unchecked_height: u64) -> Option<Finding> {
+    let found = format!("its files up to block {unchecked_height} have not been read back since it started");
+    let step = "Discard no other replica's disk until they have, since that may hold the last sound copy of one.";
+    (unchecked_height > 0).then(|| Check::Folder.note(found).then(step))
 }
 
 fn judge_pruning(history: &HistoryStatus) -> Option<Finding> {
