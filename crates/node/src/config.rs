@@ -188,12 +188,21 @@ impl ApiConfig {
 /// Where a path setting leads. One that was written for a shell is refused, unless a node has been using it as it stands.
 fn resolve(folder: &Path, path: &Path) -> Result<PathBuf> {
     let (text, resolved) = (path.to_string_lossy(), folder.join(path));
-    if !resolved.exists() {
-        let is_for_shell = text.starts_with('~') || text.contains('$') || path.iter().any(|part| part == "~");
+    // The name of a Windows share may end with a `$`, which no shell expands.
+    let has_variable = text.split('$').skip(1).any(|rest| !rest.is_empty() && !rest.starts_with('/'));
+    let is_for_shell = text.starts_with('~') || has_variable || path.iter().any(|part| part == "~");
+    if (is_for_shell || text.trim() != text) && is_absent(resolved.clone(), |path| path.exists()) {
         ensure!(!is_for_shell, "`{text}` has a `~` or a `$`, which only a shell expands; write the path out");
-        ensure!(text.trim() == text, "`{text}` starts or ends with a space");
+        anyhow::bail!("`{text}` starts or ends with a space");
     }
     Ok(resolved)
+}
+
+/// An archive's volume can hang, which must stop no start. So a path that gives no answer soon counts as present.
+fn is_absent(path: PathBuf, exists: fn(&Path) -> bool) -> bool {
+    let (answer, answers) = std::sync::mpsc::channel();
+    std::thread::spawn(move || answer.send(exists(&path)));
+    answers.recv_timeout(std::time::Duration::from_secs(3)) == Ok(false)
 }
 
 impl Config {
@@ -317,6 +326,15 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::create_dir_all(folder.path().join("~/data")).unwrap();
         assert_eq!(resolve(folder.path(), Path::new("~/data")).unwrap(), folder.path().join("~/data"));
+    }
+
+    #[test]
+    fn a_volume_that_is_away_or_hangs_does_not_stop_the_loading() {
+        load("role = 'ledger'\n[[ledger.archives]]\nfolder = '/mnt/away$/history'").unwrap();
+        let hangs = |_: &Path| loop {
+            std::thread::park();
+        };
+        assert!(!is_absent("/mnt/$hung".into(), hangs));
     }
 
     #[test]
