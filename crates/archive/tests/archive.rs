@@ -23,11 +23,16 @@ const SECRET: &str = "hunter2";
 
 /// A bucket on loopback. `answer` gets the head of each request in lower case, and gives the status and the body.
 async fn bucket(delay: Duration, answer: fn(&str) -> (u16, String)) -> Archive {
+    Archive::open(&serve("AmazonS3", delay, answer).await, "chain").unwrap()
+}
+
+async fn serve(server: &'static str, delay: Duration, answer: fn(&str) -> (u16, String)) -> Location {
     let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (bucket, credentials) =
         (format!("http://{}/history", listener.local_addr().unwrap()), dir.path().join("s3.key"));
     fs::write(&credentials, format!("id {SECRET}")).unwrap();
     tokio::spawn(async move {
+        let _kept = dir;
         loop {
             let (mut stream, mut request) = (listener.accept().await.unwrap().0, Vec::new());
             while !request.ends_with(if request.starts_with(b"PUT") { b"contents" } else { b"\r\n\r\n" }) {
@@ -37,11 +42,10 @@ async fn bucket(delay: Duration, answer: fn(&str) -> (u16, String)) -> Archive {
             let (status, body) = answer(&String::from_utf8_lossy(&request).to_lowercase());
             let head =
                 format!("HTTP/1.1 {status} -\r\nETag: \"1\"\r\nConnection: close\r\nContent-Length: {}", body.len());
-            stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
+            stream.write_all(format!("{head}\r\nServer: {server}\r\n\r\n{body}").as_bytes()).await.unwrap();
         }
     });
-    let location = Location { bucket: Some(bucket), credentials: Some(credentials), ..Location::default() };
-    Archive::open(&location, "chain").unwrap()
+    Location { bucket: Some(bucket), credentials: Some(credentials), ..Location::default() }
 }
 
 fn refusal(status: u16, code: &str) -> (u16, String) {
@@ -79,10 +83,50 @@ async fn no_error_repeats_a_buckets_text() {
 }
 
 #[tokio::test]
-async fn a_bucket_with_object_lock_takes_uploads() {
-    let locked = |head: &str| match head.contains("x-amz-checksum-sha256:") {
-        true => (200, String::new()),
-        false => refusal(400, "InvalidRequest"),
+async fn a_bucket_with_object_lock_that_knows_no_newer_checksum_takes_uploads() {
+    let locked = |head: &str| {
+        let is_signed = head.contains("content-md5: ml99jbv4two9yybeqehiqg==") && head.contains("content-md5;");
+        if is_signed && !head.contains("x-amz-checksum") {
+            (200, String::new())
+        } else {
+            refusal(400, "InvalidRequest")
+        }
     };
-    bucket(Duration::ZERO, locked).await.put("a", ["contents".into()]).await.unwrap();
+    bucket(Duration::ZERO, locked).await.put("a", ["con".into(), "tents".into()]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_key_that_is_replaced_in_its_file_is_used() {
+    let answer = |head: &str| match head.contains("credential=new-id/") {
+        true => refusal(404, "NoSuchKey"),
+        false => refusal(403, "InvalidAccessKeyId"),
+    };
+    let location = serve("AmazonS3", Duration::ZERO, answer).await;
+    let archive = Archive::open(&location, "chain").unwrap();
+    assert!(archive.get("a", 9).await.is_err());
+    fs::write(location.credentials.unwrap(), "new-id new-secret").unwrap();
+    assert_eq!(archive.get("a", 9).await.unwrap(), None);
+}
+
+/// Whether replicas would prune to `count` buckets of one server.
+async fn prunes_to(server: &'static str, count: usize, redundant: bool) -> bool {
+    let location = Location { redundant, ..serve(server, Duration::ZERO, |_| refusal(404, "NoSuchKey")).await };
+    let archives = Vec::from_iter((0..count).map(|n| Archive::open(&location, &n.to_string()).unwrap()));
+    for archive in &archives {
+        archive.get("a", 9).await.unwrap();
+    }
+    Archive::are_redundant(&archives).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_self_hosted_store_is_redundant_only_by_the_operators_word() {
+    assert!(!prunes_to("MinIO", 1, false).await && !prunes_to("MinIO", 2, false).await);
+    assert!(prunes_to("MinIO", 1, true).await && prunes_to("AmazonS3", 1, false).await);
+}
+
+/// A known issue: see journal/bugs/pruned-to-archives-on-one-disk.md.
+#[tokio::test]
+#[should_panic(expected = "it passes for redundant")]
+async fn a_store_that_does_not_say_what_it_is_is_not_pruned_to() {
+    assert!(!prunes_to("nginx", 1, false).await, "it passes for redundant");
 }

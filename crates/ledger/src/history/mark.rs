@@ -9,7 +9,7 @@ use tidewater_rules::{Hash, LedgerStatement, Position, Slot, encode};
 
 use super::{
     Setup, Stores,
-    read::{Object, read, record},
+    read::{Object, Sent, read, record},
     watched::Condition,
 };
 use crate::files::{Extent, Key, Record};
@@ -149,7 +149,7 @@ pub async fn leave(stores: &impl Stores, archive: usize, before: Mark, next: Mar
         stores.put(archive, Key::Mark(place), encode(&next).into()).await?;
     }
     // A mark that does not come back would have the same round copied without end.
-    if !matches!(read(stores, archive, Key::Mark(me)).await?, Object::Found(found) if found == encode(&next)) {
+    if !matches!(Sent::new(Key::Mark(me), &encode(&next)).read_back(stores, archive).await?, Object::Found(_)) {
         return Err(stores.history().watched(archive).error("its mark does not come back as it was written"));
     }
     stores.history().watched(archive).note_mark(me, next);

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::{
     PARALLEL_FILES, ROUND_FILES, Stores,
-    read::{Object, find, probe, read, read_settled, record},
+    read::{Object, Sent, find, probe, read, read_settled, record},
     spare,
     watched::{Job, Lacking},
 };
@@ -29,46 +29,71 @@ pub type Outcome = Result<usize, Failure>;
 
 /// Reads a file from the archive, after sending it if need be, and compares it with this disk's. Fails if the archive is down.
 pub async fn secure(stores: &impl Stores, archive: usize, key: Key) -> io::Result<Outcome> {
-    let watched = || stores.history().watched(archive);
-    let refused = |why: &str| Err(Failure::Refused(watched().error(format!("its {} {why}", key.name()))));
-    watched().require_up()?;
+    confirm(stores, archive, key, offer(stores, archive, key).await?).await
+}
+
+/// The first half of [`secure`].
+enum Offer {
+    Decided(Outcome),
+    Unseen(Sent),
+}
+
+fn refusal(stores: &impl Stores, archive: usize, key: Key, why: &str) -> Failure {
+    Failure::Refused(stores.history().watched(archive).error(format!("its {} {why}", key.name())))
+}
+
+async fn offer(stores: &impl Stores, archive: usize, key: Key) -> io::Result<Offer> {
+    stores.history().watched(archive).require_up()?;
     let own = stores.load(key).await;
     // The file comes from the archive once: now, or after it has been sent.
     let reckoned = spare::receive(stores, key, own.as_ref().map(|own| own.len())).await;
-    let outcome = if let Object::Found(found) = read_settled(stores, archive, key).await? {
+    if let Object::Found(found) = read_settled(stores, archive, key).await? {
         spare::received(stores, key, found.len(), reckoned).await;
         let is_same = own.is_none_or(|own| own == found);
-        if is_same { Ok(found.len()) } else { refused("is of a second ledger with this genesis") }
-    } else {
-        let is_own = own.is_some();
-        let copy = match own {
-            Some(own) => own,
-            None => match find(stores, key, Some(archive)).await {
-                // The census does not look below the floor. If this fails, the next round tries again.
-                Ok(copy) if stores.history().floor().has(key) && stores.history().is_in_no_archive(key) => {
-                    stores.store(key, copy.clone()).await.ok();
-                    copy
-                }
-                Ok(copy) => copy,
-                Err(miss) => return Ok(Err(Failure::NoCopy(miss))),
-            },
-        };
-        if !is_own {
-            spare::received(stores, key, copy.len(), reckoned).await;
-            spare::receive(stores, key, Some(copy.len())).await;
-        }
-        spare::send(stores, copy.len()).await;
-        match stores.put(archive, key, copy.clone()).await {
-            Err(error) => probe(stores, archive).await.map(|()| Err(Failure::Refused(error)))?,
-            Ok(()) => match read(stores, archive, key).await? {
-                Object::Found(found) if found == copy => Ok(found.len()),
-                Object::Unreadable(error) => Err(Failure::Refused(error)),
-                _ => refused("does not come back as it was written"),
-            },
-        }
+        let foreign = || refusal(stores, archive, key, "is of a second ledger with this genesis");
+        return Ok(Offer::Decided(is_same.then_some(found.len()).ok_or_else(foreign)));
+    }
+    let is_own = own.is_some();
+    let copy = match own {
+        Some(own) => own,
+        None => match find(stores, key, Some(archive)).await {
+            // The census does not look below the floor. If this fails, the next round tries again.
+            Ok(copy) if stores.history().floor().has(key) && stores.history().is_in_no_archive(key) => {
+                stores.store(key, copy.clone()).await.ok();
+                copy
+            }
+            Ok(copy) => copy,
+            Err(miss) => return Ok(Offer::Decided(Err(Failure::NoCopy(miss)))),
+        },
+    };
+    if !is_own {
+        spare::received(stores, key, copy.len(), reckoned).await;
+        spare::receive(stores, key, Some(copy.len())).await;
+    }
+    spare::send(stores, copy.len()).await;
+    match stores.put(archive, key, copy.clone()).await {
+        Err(error) => probe(stores, archive).await.map(|()| Offer::Decided(Err(Failure::Refused(error)))),
+        Ok(()) => Ok(match read(stores, archive, key).await? {
+            Object::Found(found) if found == copy => Offer::Decided(Ok(found.len())),
+            _ => Offer::Unseen(Sent::new(key, &copy)),
+        }),
+    }
+}
+
+async fn confirm(stores: &impl Stores, archive: usize, key: Key, offer: Offer) -> io::Result<Outcome> {
+    let outcome = match offer {
+        Offer::Decided(outcome) => outcome,
+        Offer::Unseen(sent) => match sent.read_back(stores, archive).await? {
+            Object::Found(found) => {
+                spare::received(stores, key, found.len(), 0).await;
+                Ok(found.len())
+            }
+            Object::Unreadable(error) => Err(Failure::Refused(error)),
+            Object::Missing => Err(refusal(stores, archive, key, "does not come back as it was written")),
+        },
     };
     if outcome.is_ok() && !matches!(key, Key::Block(_)) {
-        watched().note_held(key);
+        stores.history().watched(archive).note_held(key);
     }
     Ok(outcome)
 }
@@ -119,7 +144,11 @@ pub async fn secure_blocks(
         files.extend(keys.into_iter().map(|key| (height, key)));
     }
     drop(records);
-    let outcomes = stream::iter(files.clone()).map(|(_, key)| secure(stores, archive, key));
+    // All are sent before any is awaited, so a store that shows objects late costs a round one wait.
+    let offers = stream::iter(files.clone()).map(|(_, key)| offer(stores, archive, key));
+    let offers: Vec<Offer> = offers.buffered(PARALLEL_FILES).try_collect().await?;
+    let outcomes = stream::iter(files.clone().into_iter().zip(offers));
+    let outcomes = outcomes.map(|((_, key), offer)| confirm(stores, archive, key, offer));
     let outcomes: Vec<Outcome> = outcomes.buffered(PARALLEL_FILES).try_collect().await?;
     let judge = |((height, key), outcome): ((u64, Key), Outcome)| match outcome {
         Ok(_) if unlisted.contains(&key) => Err(io::Error::other(format!("{} was out of reach just now", key.name()))),

@@ -58,7 +58,7 @@ const PARALLEL_FILES: usize = 8;
 /// A job notes its progress after so many blocks, or so many files.
 const ROUND_BLOCKS: u64 = 64;
 const ROUND_FILES: usize = 256;
-const ONE_PLAIN_FOLDER: &str = "all that it archives goes to one file system, which would leave one copy on one disk";
+const NOT_REDUNDANT: &str = "nothing shows that its archives would outlive the loss of one disk";
 const FLOORS: [Key; 2] = [Key::Floor, Key::Pruned];
 
 /// What the jobs need of the genesis and the settings.
@@ -87,7 +87,7 @@ pub struct History {
     kept_bytes: AtomicU64,
     /// The same for the files below it that could not be deleted yet.
     leftover_bytes: AtomicU64,
-    has_one_plain_folder: AtomicBool,
+    lacks_redundancy: AtomicBool,
     /// The archive that answered the last read first.
     quickest: AtomicUsize,
     /// The blocks and epochs that were read from an archive last. Each search passes the same few.
@@ -137,7 +137,7 @@ impl History {
             saved_floors: (marked.height, floor.height).into(),
             kept_bytes: 0.into(),
             leftover_bytes: 0.into(),
-            has_one_plain_folder: false.into(),
+            lacks_redundancy: false.into(),
             quickest: 0.into(),
             cache: Mutex::default(),
         }
@@ -168,7 +168,7 @@ impl History {
     pub fn status(&self) -> Option<HistoryStatus> {
         let archives = Vec::from_iter(self.archives.iter().map(|watched| watched.lock().status()));
         let kept_bytes = self.kept_bytes.load(Relaxed) + self.leftover_bytes.load(Relaxed);
-        let not_pruning = self.has_one_plain_folder.load(Relaxed).then(|| ONE_PLAIN_FOLDER.into());
+        let not_pruning = self.lacks_redundancy.load(Relaxed).then(|| NOT_REDUNDANT.into());
         let pruned_height = self.floor().height;
         (!archives.is_empty()).then_some(HistoryStatus { pruned_height, kept_bytes, archives, not_pruning })
     }

@@ -20,12 +20,22 @@ fn signed(key: Key, payload: &[u8]) -> Hash {
     Hash::tagged("archived file", &(key.name(), Hash::of(payload)))
 }
 
+/// A bucket stores an object whole or not at all, so a part of one says more about the way from there than about a loss.
+fn is_cut_short(object: &[u8]) -> bool {
+    let trailer = size_of::<u32>() + size_of::<Signature>();
+    object.len() < frame::claimed_end(object).map_or(frame::HEADER_BYTES, |end| end + trailer)
+}
+
 impl Shared {
     /// See [`Stores::get`](super::Stores::get).
     pub(super) async fn read_object(&self, archive: &Archive, key: Key) -> io::Result<Option<Bytes>> {
         // Only these two grow with a block's backlog.
         let max_bytes = if matches!(key, Key::Block(_) | Key::Leaves(_)) { 1 << 30 } else { 2 * MAX_REQUEST.body };
         let Some(object) = archive.get(&key.name(), max_bytes as u64).await? else { return Ok(None) };
+        if !archive.is_folder() && is_cut_short(&object) {
+            let why = "comes cut short; if it is so in the bucket and no copy replaces it, delete it";
+            return Err(io::Error::other(format!("the archive {}: its {} {why}", archive.name(), key.name())));
+        }
         let base = self.base.clone();
         let check = move || {
             let range = frame::payload(&object).ok()?;

@@ -5,7 +5,8 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use tokio::time::timeout;
+use tidewater_rules::Hash;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Stores,
@@ -18,6 +19,9 @@ use crate::{
 
 /// How long one archive has to give a file before the next is asked too. Asking all at once would double a bucket's bill.
 const HEAD_START: Duration = Duration::from_millis(50);
+/// How long an object may take to show after its upload. Some stores are only eventually consistent.
+const SHOWING_TIME: Duration = Duration::from_secs(15);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const CACHED_FILES: usize = 256;
 const CACHED_FILE_BYTES: usize = 32 << 10;
 
@@ -59,6 +63,32 @@ pub async fn read(stores: &impl Stores, archive: usize, key: Key) -> io::Result<
             io::ErrorKind::InvalidData => Object::Missing,
             _ => Object::Unreadable(error),
         }),
+    }
+}
+
+/// A file that an archive has taken, and has yet to give back.
+pub struct Sent {
+    key: Key,
+    hash: Hash,
+    at: Instant,
+}
+
+impl Sent {
+    pub fn new(key: Key, payload: &[u8]) -> Sent {
+        Sent { key, hash: Hash::of(payload), at: Instant::now() }
+    }
+
+    /// Waits for it to show. It is missing unless it comes as it was written.
+    pub async fn read_back(self, stores: &impl Stores, archive: usize) -> io::Result<Object> {
+        loop {
+            let age = self.at.elapsed();
+            match read(stores, archive, self.key).await? {
+                Object::Found(found) if Hash::of(&found) == self.hash => return Ok(Object::Found(found)),
+                Object::Unreadable(error) => return Ok(Object::Unreadable(error)),
+                _ if age >= SHOWING_TIME => return Ok(Object::Missing),
+                _ => sleep(FIRST_PAUSE.max(age / 4)).await,
+            }
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use tidewater_rules::Position;
 use tokio::time::sleep;
 
 use super::{
-    History, ONE_PLAIN_FOLDER, PARALLEL_FILES, ROUND_FILES, Stores,
+    History, NOT_REDUNDANT, PARALLEL_FILES, ROUND_FILES, Stores,
     mend::secure,
     prune::weigh,
     read::{Object, read},
@@ -32,10 +32,10 @@ pub struct ReadBack {
 /// Fails unless history would outlive the loss of a disk once it has left the replicas.
 pub async fn require_redundancy(stores: &impl Stores) -> io::Result<()> {
     let are_redundant = stores.are_redundant().await?;
-    if !stores.history().has_one_plain_folder.swap(!are_redundant, Relaxed) && !are_redundant {
-        tracing::warn!("nothing is pruned, since {ONE_PLAIN_FOLDER}");
+    if !stores.history().lacks_redundancy.swap(!are_redundant, Relaxed) && !are_redundant {
+        tracing::warn!("nothing is pruned, since {NOT_REDUNDANT}");
     }
-    are_redundant.then_some(()).ok_or_else(|| io::Error::other(ONE_PLAIN_FOLDER))
+    are_redundant.then_some(()).ok_or_else(|| io::Error::other(NOT_REDUNDANT))
 }
 
 /// Reads files from every archive, after sending this disk's where they are missing. Fails if any archive is down, or if they are

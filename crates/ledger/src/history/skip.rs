@@ -45,11 +45,11 @@ pub async fn skip_archived(stores: &impl Stores) {
             return;
         }
         floors
-    } else if !matches!(timeout(ANSWER_TIME, require_redundancy(stores)).await, Ok(Ok(()))) {
-        return;
     } else {
         let marks = try_join_all((0..stores.history().archives.len()).map(|archive| read_marks(stores, archive)));
-        timeout(ANSWER_TIME, marks).await.into_iter().flatten().flatten().map(|marks| marks.highest).collect()
+        let Ok(Ok(marks)) = timeout(ANSWER_TIME, marks).await else { return };
+        let Ok(Ok(())) = timeout(ANSWER_TIME, require_redundancy(stores)).await else { return };
+        marks.into_iter().map(|marks| marks.highest).collect()
     };
     let mark = marks.into_iter().min_by_key(|mark| mark.height);
     let Some(mark) = mark.filter(|mark| mark.height > stores.progress().whole) else { return };

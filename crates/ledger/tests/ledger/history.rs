@@ -1,5 +1,6 @@
 //! Old files move to archives, which may fail in any way.
 
+mod buckets;
 mod recovery;
 
 use std::{
@@ -185,7 +186,7 @@ async fn the_whole_log_outlives_a_bucket_that_is_down_and_every_replicas_disk() 
     };
     switch(true).await;
     let bucket = Some(format!("http://{address}/history/some/path"));
-    let location = Location { bucket, credentials: Some(credentials.clone()), ..Location::default() };
+    let location = Location { bucket, credentials: Some(credentials.clone()), redundant: true, ..Location::default() };
     let mut cluster = with_archives(3, &[location], 0).await;
     cluster.outlive_an_outage_and_new_disks(&mut switch).await;
     fs::write(&credentials, "tester wrong").unwrap();

@@ -226,10 +226,11 @@ async fn nothing_is_pruned_to_one_plain_folder_however_often_it_is_named() {
     let link = other.path().join("link");
     std::os::unix::fs::symlink(dir.path(), &link).unwrap();
     let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
-    let [first, second, link, apart] = [first, second, folder(&link), folder(elsewhere.path())]
+    let [first, second, link, memory] = [first, second, folder(&link), folder(elsewhere.path())]
         .map(|it| Location { folder: it.folder, ..Location::default() });
     let mut cluster = with_archives(1, std::slice::from_ref(&first), 0).await;
-    for archives in [vec![first.clone()], vec![first.clone(), first.clone(), link], vec![first.clone(), second]] {
+    for others in [vec![], vec![first.clone(), link], vec![second], vec![memory]] {
+        let archives = [vec![first.clone()], others].concat();
         cluster.set_archives(&archives, 0);
         cluster.restart(0).await;
         let height = cluster.top();
@@ -237,7 +238,7 @@ async fn nothing_is_pruned_to_one_plain_folder_however_often_it_is_named() {
         assert_eq!((pieces(&cluster.data(0)).len(), cluster.history(0).pruned_height), (3, 0));
         assert!(cluster.history(0).not_pruning.is_some());
     }
-    cluster.set_archives(&[first, apart], 0);
+    cluster.set_archives(&[Location { redundant: true, ..first }], 0);
     cluster.restart(0).await;
     cluster.pruned().await;
 }

@@ -122,7 +122,7 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
 
 fn judge_pruning(history: &HistoryStatus) -> Option<Finding> {
     let found = format!("nothing is pruned, since {}", history.not_pruning.as_ref()?);
-    let step = "Add an archive on other storage. Or, if the folder itself outlives the loss of a disk, give it `redundant = true`.";
+    let step = "Add an archive on another server or disk. Or, if one archive by itself outlives the loss of a disk, give it `redundant = true`.";
     Some(match history.pruned_height {
         0 => Check::Archive.note(found).then(step),
         height => Check::Archive.wrong(format!("{found}; it has the only copy of the blocks up to {height}"), step),
