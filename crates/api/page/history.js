@@ -9,6 +9,7 @@ export const WINDOW_MS = 120_000;
 export const lengths = [];
 /** @type {{ at: number, trip: Bucket[], queue: Bucket[], median: number, p99: number, queued: number }[]} */
 export const stages = [];
+export let areStagesHidden = false;
 /** @type {{ at: number }[]} */
 export const takeovers = [];
 
@@ -72,8 +73,10 @@ function quantile(share, now, before) {
   return high.ms === Infinity ? low.ms : low.ms + ((high.ms - low.ms) * (rank - low.count)) / (high.count - low.count);
 }
 
-/** @param {string} metrics */
+/** @param {string | undefined} metrics */
 export function recordStages(metrics) {
+  areStagesHidden = metrics === undefined;
+  if (metrics === undefined) return;
   const [trip, queue, last] = [histogram(metrics, "trip"), histogram(metrics, "queue"), stages.at(-1)];
   const [median, p99] = [quantile(0.5, trip, last?.trip), quantile(0.99, trip, last?.trip)];
   add(stages, { at: performance.now(), trip, queue, median, p99, queued: quantile(0.99, queue, last?.queue) });

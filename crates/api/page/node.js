@@ -31,8 +31,11 @@ export async function call(method, params = {}) {
   return result;
 }
 
+/** Gives nothing if the node or its proxy keeps them from this browser. */
 export async function metrics() {
-  return (await fetch("metrics", { signal: AbortSignal.timeout(TIMEOUT_MS) })).text();
+  const response = await fetch("metrics", { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const text = await response.text();
+  return response.ok ? text : undefined;
 }
 
 /** @param {number} ms */

@@ -3,7 +3,7 @@
 /** @import { Series } from "./plot.js" */
 
 import { byId, compact, count, duration, el, fill } from "./dom.js";
-import { lengths, stages } from "./history.js";
+import { areStagesHidden, lengths, stages } from "./history.js";
 import { plot } from "./plot.js";
 
 /**
@@ -73,6 +73,13 @@ function series(name, tone, samples, read) {
   return { name, tone, points, value: points.at(-1)?.[1] ?? NaN };
 }
 
+/** @param {Status["role"]} role */
+function whyNoTimes(role) {
+  if (role !== "gateway") return "A follower takes no transactions.";
+  if (areStagesHidden) return "Only the node's monitors may read these times.";
+  return stages.length > 1 ? "Nothing has been sent through this gateway." : "";
+}
+
 /** @param {Status} status */
 export function showPlots({ role }) {
   plot(byId("throughput"), [series("saved", "saved", lengths, ({ rate }) => rate)], compact);
@@ -82,12 +89,7 @@ export function showPlots({ role }) {
     series("median", "saved", stages, ({ median }) => median),
     series("queue p99", "settled", stages, ({ queued }) => queued),
   ];
-  plot(
-    byId("latency"),
-    times,
-    duration,
-    role === "gateway" ? "Nothing has been sent through this gateway." : "A follower takes no transactions.",
-  );
+  plot(byId("latency"), times, duration, whyNoTimes(role));
 
   const waits = ["final", "settled"].map((level, place) =>
     series(`not ${level}`, level, lengths, ({ ages }) => ages[place]),

@@ -61,6 +61,12 @@ test("the schedule moves along, with the leader and witnesses that the genesis g
   }
 });
 
+test("a gateway whose metrics are refused is not called idle", async (context) => {
+  const page = await open(context, gateway);
+  await page.route("**/metrics", (route) => route.fulfill({ status: 403, body: "not a monitor" }));
+  await shows(page, "#latency", "Only the node's monitors");
+});
+
 test("hostile payloads and searches stay text", async (context) => {
   const markup = ["<img src=x onerror=alert(1)>", "</code><script>alert(2)</script>", '"><svg onload=alert(3)>&amp;'];
   const cases: [Uint8Array | string, string][] = [
