@@ -9,9 +9,11 @@ use std::io;
 use bytes::{Buf, BytesMut};
 pub use codec::{Answer, PROTOCOL, Placed, Run, Submission, SubmissionDecoder};
 pub use codec::{decode_answer, encode_answer, encode_submission};
+use tidewater_rules::Level;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     runtime::Handle,
+    sync::watch,
 };
 
 use crate::{
@@ -70,26 +72,29 @@ async fn shake_hands(address: &Address, signed_notices: bool) -> io::Result<(Sen
         return Err(io::Error::other(format!("{address} refused the stream: {why}")));
     }
     buffer.advance(end);
-    Ok((
-        Sender { writer: Some(writer), runtime: Handle::current(), buffer: BytesMut::new(), needs_flush: false },
-        Receiver { reader, buffer },
-    ))
+    let ((answered, heard), runtime) = (watch::channel(0), Handle::current());
+    let sender =
+        Sender { writer: Some(writer), runtime, buffer: BytesMut::new(), pushed: 0, flushed: 0, answered: heard };
+    Ok((sender, Receiver { reader, buffer, answered }))
 }
 
-/// The sending half. Once it is dropped, the gateway answers what is outstanding and closes the stream.
+/// The sending half. Once it is dropped, the stream ends after the answers to all that it has flushed.
 pub struct Sender {
     /// `None` only while it is dropped.
     writer: Option<WriteHalf<Socket>>,
     runtime: Handle,
     buffer: BytesMut,
-    needs_flush: bool,
+    /// Counts of transactions.
+    pushed: u64,
+    flushed: u64,
+    answered: watch::Receiver<u64>,
 }
 
 impl Sender {
     /// Queues a transaction until the next flush. Its answers carry `tag`.
     pub fn push(&mut self, tag: u64, transaction: &[u8]) {
         encode_submission(&mut self.buffer, tag, transaction);
-        self.needs_flush = true;
+        self.pushed += 1;
     }
 
     pub(crate) fn unwritten_bytes(&self) -> usize {
@@ -97,7 +102,7 @@ impl Sender {
     }
 
     pub(crate) fn needs_flush(&self) -> bool {
-        self.needs_flush
+        self.flushed < self.pushed
     }
 
     /// Writes all that is queued. If cancelled, the next call carries on where it stopped.
@@ -105,17 +110,21 @@ impl Sender {
         let writer = self.writer.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         writer.write_all_buf(&mut self.buffer).await?;
         writer.flush().await?;
-        self.needs_flush = false;
+        self.flushed = self.pushed;
         Ok(())
     }
 }
 
 impl Drop for Sender {
     fn drop(&mut self) {
-        // Over TLS the end is a message, which may have to wait for room.
-        if let Some(mut writer) = self.writer.take() {
-            self.runtime.spawn(async move { tokio::time::timeout(CALL_TIME, writer.shutdown()).await });
-        }
+        let Some(mut writer) = self.writer.take() else { return };
+        let (mut answered, flushed) = (self.answered.clone(), self.flushed);
+        self.runtime.spawn(async move {
+            // An HTTP proxy closes both halves when one ends. The wait is also over once the receiver is dropped.
+            answered.wait_for(|answered| *answered >= flushed).await.map(drop).ok();
+            // Over TLS the end is a message, which may have to wait for room.
+            tokio::time::timeout(CALL_TIME, writer.shutdown()).await
+        });
     }
 }
 
@@ -123,6 +132,8 @@ impl Drop for Sender {
 pub struct Receiver {
     reader: ReadHalf<Socket>,
     buffer: BytesMut,
+    /// How many transactions have had their last answer.
+    answered: watch::Sender<u64>,
 }
 
 impl Receiver {
@@ -130,6 +141,12 @@ impl Receiver {
     pub async fn next(&mut self) -> io::Result<Option<Answer>> {
         loop {
             if let Some(answer) = decode_answer(&mut self.buffer)? {
+                let concluded = match &answer {
+                    Answer::Placed(placed) if placed.level() == Level::Signed => 0,
+                    Answer::Placed(placed) => placed.runs.iter().map(|run| run.tags.len() as u64).sum(),
+                    _ => 1,
+                };
+                self.answered.send_modify(|answered| *answered += concluded);
                 return Ok(Some(answer));
             }
             self.buffer.reserve(8 * 1024);

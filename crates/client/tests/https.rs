@@ -15,17 +15,23 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-/// Answers a call with lengths, and a stream, once the client has ended it, by refusing its first submission.
+/// Answers a call with lengths, and a stream by refusing its first submission a little later. Like an HTTP proxy, it closes a
+/// stream as soon as the client has ended it.
 async fn answer(acceptor: TlsAcceptor, socket: TcpStream) -> std::io::Result<()> {
     let (mut socket, mut head) = (BufReader::new(acceptor.accept(socket).await?), String::new());
     while socket.read_line(&mut head).await? > 2 {}
     let mut output = BytesMut::new();
     if head.starts_with("GET /node/stream") {
         socket.write_all(b"HTTP/1.1 101 Switching Protocols\r\n\r\n").await?;
-        let mut input = Vec::new();
-        socket.read_to_end(&mut input).await?;
+        let mut input = [0; 12];
+        socket.read_exact(&mut input).await?;
+        if tokio::time::timeout(Duration::from_millis(200), socket.fill_buf()).await.is_ok() {
+            return socket.shutdown().await;
+        }
         let tag = SubmissionDecoder::default().decode(&mut input[..].into()).unwrap().tag;
         encode_answer(&mut output, &Answer::Refused { tag, refusal: Refusal::Malformed });
+        socket.write_all(&output.split()).await?;
+        socket.read_to_end(&mut Vec::new()).await?;
     } else {
         socket.read_until(b'}', &mut Vec::new()).await?;
         let body = r#"{"result":{"saved":3,"final":2,"settled":1}}"#;

@@ -191,6 +191,25 @@ async fn rounds_keep_each_of_many_streams_in_order_and_take_what_came_with_the_h
 }
 
 #[tokio::test]
+async fn a_client_that_closes_its_half_at_once_gets_every_answer() {
+    let world = World::new();
+    let (node, frames) = (Node::start(&world), frames(&world, 200, 0));
+    let (mut socket, mut bytes) =
+        (TcpStream::connect(node.address()).await.unwrap(), stream::handshake("test", false).into_bytes());
+    socket.write_all(&std::mem::take(&mut bytes)).await.unwrap();
+    while !bytes.ends_with(b"\r\n\r\n") {
+        bytes.push(socket.read_u8().await.unwrap());
+    }
+    let mut bytes = BytesMut::new();
+    (0..).zip(&frames).for_each(|(tag, frame)| encode_submission(&mut bytes, tag, frame));
+    socket.write_all(&bytes.split()).await.unwrap();
+    socket.shutdown().await.unwrap();
+    while socket.read_buf(&mut bytes).await.unwrap() > 0 {}
+    let answers = Vec::from_iter(std::iter::from_fn(|| decode_answer(&mut bytes).unwrap()));
+    assert_eq!(outcomes(&answers, &frames).into_iter().flatten().count(), 200);
+}
+
+#[tokio::test]
 async fn repeats_are_answered_a_fragment_at_a_time() {
     let world = World::new();
     let (node, transactions) = (Node::start(&world), world.transactions(3000, 0));
