@@ -254,7 +254,7 @@ impl Stream {
                 Err(refusal) => refused.push((tag, if is_over { Refusal::Overloaded } else { refusal })),
             }
         });
-        refused.extend(server.screen(self.peer.client(), &mut tags, &mut parsed));
+        refused.extend(server.screen(&self.peer, &mut tags, &mut parsed));
         let untaken = refused.len() + over_limit.len();
         self.peer.quota.refusals.spend(untaken as u64);
         let pestering = untaken > 0 && self.peer.quota.refusals.delay().is_some();
@@ -487,7 +487,7 @@ impl State {
                 self.finish(number);
                 self.postpone(Offer { tag, transaction, sweeps });
             }
-            Reply::CutOff if self.pending.is_empty() => {}
+            Reply::CutOff if self.pending.is_empty() && self.postponed.is_empty() => {}
             // Clients take a stream's `unknown` as a reason to stop sending and search the log. A lost connection sends them on.
             Reply::NotCaughtUp | Reply::CutOff => self.flow = Flow::Broken(ErrorKind::ConnectionAborted),
             Reply::NotAdmitted(number, reason) => {

@@ -10,7 +10,9 @@ use tidewater_api::{Backend, Ledger};
 use tidewater_client::wire::{Margin, PeerStatus, Registration};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_protocol::{Client, LedgerWord, Message, Status, Submission};
-use tidewater_rules::{ArmVote, Block, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_rules::{
+    ArmVote, Block, Offence, Predecessor, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
+};
 use tidewater_runtime::Source;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
@@ -26,6 +28,7 @@ pub struct NodeBackend {
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::PageCache,
     pub registration: OwnRegistration,
+    pub settings_hash: tidewater_rules::Hash,
     /// What the ledger's leader first answered.
     pub posted: OnceLock<LedgerWord>,
     /// See [`LedgerWord::is_superseded`].
@@ -76,6 +79,7 @@ impl NodeBackend {
         let word = LedgerWord {
             unix_ms: ahead_ms.map(|ahead_ms| now.unix_ms.saturating_sub_signed(ahead_ms)),
             is_superseded: *is_superseded,
+            is_out_of_reach: !self.settler.status().connected,
             is_asking: self.posted.get().is_none() || is_superseded.is_none(),
             ..self.posted.get().copied().unwrap_or_default()
         };
@@ -98,6 +102,10 @@ impl Backend for NodeBackend {
 
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
         self.core.shared.protocol.inspect(|driver| driver.machine().knows(transactions)).unwrap_or_default()
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.core.shared.protocol.inspect(|driver| driver.machine().holds(name)).unwrap_or_default()
     }
 
     fn status(&self) -> Status {
@@ -165,6 +173,10 @@ impl Backend for NodeBackend {
 
     fn registration(&self) -> Option<Registration> {
         self.registration.get()
+    }
+
+    fn settings_hash(&self) -> Option<tidewater_rules::Hash> {
+        Some(self.settings_hash)
     }
 
     fn network_warning(&self) -> Option<String> {

@@ -4,7 +4,9 @@ use fastrand::Rng;
 use tidewater_protocol::{
     Client, Config, Input, LedgerWord, Machine, Message, Moment, Node, Now, Output, PooledBatch, Span, Status, check,
 };
-use tidewater_rules::{ArmVote, Board, GatewayId, Holdings, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
+use tidewater_rules::{
+    ArmVote, Board, GatewayId, Holdings, Offence, Predecessor, PublicKey, Refusal, Schedule, Slot, Transaction,
+};
 
 use crate::{
     Deed, Lie, appeals::FalseAppeals, hub::Hub, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance,
@@ -43,6 +45,10 @@ impl Liar {
         };
         let (hub, intake, leader, witness, junk, nuisance, appeals) = Default::default();
         Liar { node, stage, hub, intake, leader, witness, junk, nuisance, appeals, has_lied: false }
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.node
     }
 
     pub fn key(&self) -> PublicKey {
@@ -181,6 +187,10 @@ impl Machine for Liar {
 
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
         self.node.knows(transactions)
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.node.holds(name)
     }
 
     fn gather_period(&self) -> Span {

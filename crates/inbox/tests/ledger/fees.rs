@@ -276,6 +276,22 @@ fn a_leader_that_floods_with_no_balance_has_to_leave_and_pays_from_its_stake() {
 }
 
 #[test]
+fn a_leaver_pays_for_what_it_signs_after_its_last_slot_before_it_gets_its_stake() {
+    let mut world = charging();
+    world.order(0, Action::Leave).unwrap();
+    world.run_until(|world| world.entry(0).unwrap().unlock_height.is_some());
+    world.run(10);
+    let late = world.bill(FREE + MIB);
+    world.hand_in(late).unwrap();
+    while world.order(0, Action::Withdraw).is_err() {
+        world.run_blocks(1);
+    }
+    assert_eq!(world.state.balance(&public(0)), STAKE - FEES.least_price);
+    world.close_bills();
+    assert_eq!(world.tab(world.leader(late.slot)).brought_bytes, 0);
+}
+
+#[test]
 fn a_signer_that_is_slashed_leaves_the_leader_only_what_is_beyond_its_credit() {
     let mut world = World::new(9).with_money(money(Fees { least_price: 12_500, most_price: 12_500, ..FEES }));
     world.run(8);
@@ -318,7 +334,7 @@ fn a_running_chain_gets_fees_with_the_first_slot_of_their_terms() {
         world.apply(Command::Order(Order { signer, nonce, action: Action::Adopt(terms.clone()) })).unwrap();
     }
     world.run(2);
-    world.say((0..9).chain([crate::world::REPLICA]), 7);
+    world.say((0..9).chain([crate::world::REPLICA]), terms.rules);
     world.run_until(|world| world.schedule().newest_terms() == terms);
     world.run(world.state.adoption().first_slot - world.now - 2);
     let (last_free, first) = (world.bill(100 * MIB), world.bill(FREE + MIB));

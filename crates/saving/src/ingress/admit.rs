@@ -4,11 +4,11 @@ mod holding;
 
 use std::sync::Arc;
 
-use tidewater_fees::{Pledge, fees_of};
-use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLOTS};
+use tidewater_fees::{Payer, Pledge, fees_of, has_left};
+use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Predecessor, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
 use super::fair_queue::{Service, Usage, Windows};
-use crate::{BEHIND, Client, Context, Placed, Saving, Scope, Submission, View};
+use crate::{BEHIND, Client, Context, Placed, Saving, Scope, Submission, View, fees::Funded};
 use tidewater_messages::Output;
 use tidewater_safety::Chain;
 use tidewater_time::Span;
@@ -39,11 +39,20 @@ impl Saving {
         self.release_held(scope);
         let (conditions, nothing) = (self.conditions(scope), Usage::default());
         for submission in submissions {
-            let Submission { ticket, client, ref transaction, .. } = submission;
+            let Submission { client, ref transaction, .. } = submission;
             if self.outbox.holds(&transaction.id()) {
-                // It would pay for one that came with an appeal. If it cannot, it says nothing, since a refusal would be untrue.
-                if !self.outbox.has_adopted(&transaction.id()) || scope.ctx.affords(&submission) {
-                    self.outbox.join_or_push(scope.ctx, submission);
+                if scope.view.is_cut_off {
+                    self.turn_away(scope, submission, Refusal::Unavailable);
+                    continue;
+                }
+                // One that came with an appeal becomes this gateway's own, so it has to pay for it.
+                let funded = match self.outbox.has_adopted(&transaction.id()) {
+                    true => scope.ctx.fund(submission),
+                    false => Ok(Funded { submission, payer: Payer::Nobody }),
+                };
+                match funded {
+                    Ok(funded) => self.outbox.join_or_push(scope.ctx, funded),
+                    Err(submission) => self.turn_away(scope, submission, Refusal::AllowanceSpent),
                 }
                 continue;
             }
@@ -51,22 +60,47 @@ impl Saving {
             match self.judge(scope, &conditions, client, transaction, (!hurries).then_some(&nothing)) {
                 Verdict::Take => self.take(scope, submission, hurries),
                 Verdict::Found(index) => self.answer_found(scope, submission, index),
-                Verdict::Refuse(refusal) => scope.ctx.outputs().push(Output::Refused { ticket, refusal }),
+                Verdict::Refuse(refusal) => self.turn_away(scope, submission, refusal),
             }
         }
     }
 
+    /// Answers a submission that is not taken. A repeat of what may still be ordered from here is not refused.
+    fn turn_away(&self, scope: &mut Scope, Submission { ticket, transaction, .. }: Submission, refusal: Refusal) {
+        let is_held = self.outbox.holds(&transaction.id()) || self.has_in_line((&transaction).into());
+        scope.ctx.outputs().push(if is_held && refusal != Refusal::Expired {
+            Output::NoRoom { tickets: vec![ticket], transaction, is_cut_off: scope.view.is_cut_off }
+        } else {
+            Output::Refused { ticket, refusal }
+        });
+    }
+
+    /// Whether a submission of this transaction waits for its predecessor or for send window.
+    fn has_in_line(&self, name: Predecessor) -> bool {
+        self.outbox.clients.holds(name) || self.successors.holds(name)
+    }
+
+    /// Whether it is working to have this transaction saved, or has seen it saved and the final log has yet to follow.
+    pub fn holds(&self, name: Predecessor) -> bool {
+        self.outbox.answers_for(name) || self.has_in_line(name)
+    }
+
     /// Gives a held submission back, unless its transaction is in flight already or the log decides it.
-    fn answer_if_decided(&mut self, scope: &mut Scope, submission: Submission) -> Option<Submission> {
+    fn answer_if_decided(&mut self, scope: &mut Scope, submission: Funded) -> Option<Funded> {
         if self.outbox.holds(&submission.transaction.id()) {
             self.outbox.join_or_push(scope.ctx, submission);
             return None;
         }
-        let ticket = submission.ticket;
         match self.judge_by_log(scope.chain, &submission.transaction) {
             Verdict::Take => return Some(submission),
-            Verdict::Found(index) => self.answer_found(scope, submission, index),
-            Verdict::Refuse(refusal) => scope.ctx.outputs().push(Output::Refused { ticket, refusal }),
+            Verdict::Found(index) => {
+                let submission = scope.ctx.refund(submission);
+                self.answer_found(scope, submission, index)
+            }
+            Verdict::Refuse(refusal) => {
+                let ticket = scope.ctx.refund(submission).ticket;
+                scope.ctx.outputs().push(Output::Refused { ticket, refusal })
+            }
         }
         None
     }
@@ -130,6 +164,7 @@ impl Saving {
             }
             match self.judge(scope, &conditions, client, transaction, Some(&ahead)) {
                 Verdict::Take => ahead.add(transaction),
+                Verdict::Refuse(_) if self.has_in_line(transaction.into()) => {}
                 Verdict::Refuse(refusal) if refusal.retry_after_ms().is_some() => refused.push((place, refusal)),
                 Verdict::Found(_) | Verdict::Refuse(_) => {}
             }
@@ -137,16 +172,18 @@ impl Saving {
         refused
     }
 
-    /// Whether it is in flight or the log decides it, so that submitting it adds nothing to the log.
+    /// Whether it waits here or the log decides it, so that submitting it adds nothing to the log.
     pub fn knows(&self, chain: &Chain, transaction: &Transaction) -> bool {
-        self.outbox.holds(&transaction.id()) || !matches!(self.judge_by_log(chain, transaction), Verdict::Take)
+        self.outbox.holds(&transaction.id())
+            || self.has_in_line(transaction.into())
+            || !matches!(self.judge_by_log(chain, transaction), Verdict::Take)
     }
 
     /// Why no new transaction is taken now.
     pub fn closed(&self, ctx: &Context, chain: &Chain, view: View) -> Option<Refusal> {
         // Its transactions get nowhere while the log grows: the others cannot hear it.
         let unheard = self.outbox.starved_for(ctx) > 3 * BEHIND && ctx.since(chain.progress_at) < BEHIND;
-        if !view.is_serving || !view.is_current || unheard {
+        if !view.is_serving || !view.is_current || unheard || is_leaving(ctx, chain, view) {
             Some(Refusal::Unavailable)
         } else if ctx.schedule.genesis().slot_at(view.clock_ms) >= ctx.schedule.end_slot() {
             Some(Refusal::ScheduleEnded)
@@ -166,7 +203,7 @@ impl Saving {
                 trip: send_window.base_trip(),
                 stalled_at,
             },
-            now_slot: ctx.schedule.genesis().slot_at(scope.view.clock_ms + 500).max(chain.running()),
+            now_slot: coming_slot(ctx, chain, scope.view),
         }
     }
 
@@ -225,6 +262,16 @@ impl Saving {
         }
         Verdict::Refuse(unless_in_doubt(scope, refusal))
     }
+}
+
+/// The slot that runs, or will by the time that a new transaction is saved.
+fn coming_slot(ctx: &Context, chain: &Chain, view: View) -> Slot {
+    ctx.schedule.genesis().slot_at(view.clock_ms + 500).max(chain.running())
+}
+
+/// Whether the gateway is too near the end of its last slot to take transactions, or past it.
+pub fn is_leaving(ctx: &Context, chain: &Chain, view: View) -> bool {
+    ctx.me.is_some_and(|me| has_left(&ctx.schedule, me, coming_slot(ctx, chain, view)))
 }
 
 /// It gives no other reason for what it may have answered as saved. Until it has been ready, the API says "unknown" for this one.
