@@ -11,7 +11,8 @@ use tidewater_time::Moment;
 use crate::{Covers, Funds, HEEDED_BYTES_PER_S, Pledge, SignedTotal, Total, fees_of};
 
 /// What one gateway may leave unsigned with one leader, over all its turns. That is twice the largest send window, and a
-/// total leaves with the batches that its bytes have made room for. So an honest gateway never meets it.
+/// total leaves with the batches that its bytes have made room for. So an honest gateway meets it only with all that it may
+/// have in flight, and only until that is saved and its total has come.
 pub const MARGIN_BYTES: u64 = 4 << 20;
 /// Each byte that a gateway signs for forgives one part in this many of a byte that a crash has left unsigned.
 const FORGIVEN_PARTS: u64 = 32;

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use tidewater_fees::Budget;
 use tidewater_rules::{
-    ArmVote, Board, Fragment, FragmentId, GatewayId, Hash, Holdings, PublicKey, Record, Recovered, Refusal, Schedule,
-    Slot, Transaction,
+    ArmVote, Board, Fragment, FragmentId, GatewayId, Hash, Holdings, Predecessor, PublicKey, Record, Recovered,
+    Refusal, Schedule, Slot, Transaction,
 };
 use tidewater_safety::Chain;
 use tidewater_saving::BEHIND;
@@ -27,6 +28,13 @@ pub(crate) struct Base {
     pub repair: Repair,
     pub evidence: EquivocationDetector,
     pub recency: Recency,
+}
+
+impl Base {
+    /// A running chain makes a checkpoint every second.
+    pub fn lacks_finality(&self, now: Moment) -> bool {
+        now.since(self.chain.final_at) > 3 * BEHIND
+    }
 }
 
 pub struct Node {
@@ -67,6 +75,11 @@ impl Node {
         self.base.chain.link(hash).map(|link| link.fragment.clone())
     }
 
+    /// Its own account of its fees.
+    pub fn budget(&self) -> &Budget<Client> {
+        &self.base.ctx.saving.budget
+    }
+
     /// The time by a source that does not come the way of the log, and so is not late with it.
     fn wall_ms(&self, now: Now) -> u64 {
         let (word, heard_at) = self.base.ctx.ledger;
@@ -97,7 +110,9 @@ impl Node {
             return Some(UnreadyReason::RetiredRules);
         }
         let Some(gateway) = gateway else {
-            return ctx.disk_is_stuck().then_some(UnreadyReason::DiskStuck).or(of_the_log);
+            // A leader and its witnesses can go on saving behind a partition, on a branch that the rest have given up.
+            let of_the_branch = self.base.lacks_finality(now.at).then_some(UnreadyReason::NothingFinal);
+            return ctx.disk_is_stuck().then_some(UnreadyReason::DiskStuck).or(of_the_log).or(of_the_branch);
         };
         let other = of_the_log.or_else(|| gateway.why_users_should_leave(&self.base));
         let other = other.or_else(|| gateway.lacks_voters(&self.base).then_some(UnreadyReason::NoQuorum));
@@ -289,6 +304,10 @@ impl Machine for Node {
             self.gateway.as_ref().is_some_and(|gateway| gateway.saving.knows(&self.base.chain, transaction))
         };
         transactions.iter().map(knows).collect()
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.gateway.as_ref().is_some_and(|gateway| gateway.saving.holds(name))
     }
 
     fn gather_period(&self) -> Span {

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use tidewater_api::{Answers, Backend, Identity, Ledger, Limits};
+use tidewater_api::{Answers, Backend, Identity, Ledger, Limits, admission};
 use tidewater_client::{Client, Rpc};
 use tidewater_inbox::Request;
 use tidewater_protocol::{Output, Status, Submission, Ticket};
@@ -20,6 +20,8 @@ pub enum Conduct {
     #[default]
     Honest,
     Ignoring,
+    /// Answers like an honest one, and its status says that it is cut off.
+    CutOff,
     /// With a full backlog, it also screens out odd nonces as overloaded.
     Refusing(Refusal),
     /// Has it ordered, and says that it has not.
@@ -35,6 +37,8 @@ pub struct StandIn {
     log: Log,
     pub answers: Answers,
     pub conduct: Mutex<Conduct>,
+    /// What it has taken while it was [ignoring](Conduct::Ignoring) submissions.
+    pub held: Mutex<Vec<Submission>>,
     /// What its clock shows, if not the time.
     pub clock_ms: Mutex<Option<u64>>,
 }
@@ -83,8 +87,8 @@ impl Backend for StandIn {
     fn submit(&self, submitted: Vec<Submission>) -> Result<(), Refusal> {
         let conduct = self.conduct.lock().unwrap();
         match *conduct {
-            Conduct::Honest => self.order(submitted),
-            Conduct::Ignoring => {}
+            Conduct::Honest | Conduct::CutOff => self.order(submitted),
+            Conduct::Ignoring => self.held.lock().unwrap().extend(submitted),
             Conduct::Refusing(Refusal::Overloaded) => return Err(Refusal::Overloaded),
             Conduct::Refusing(refusal) => {
                 submitted
@@ -126,9 +130,14 @@ impl Backend for StandIn {
         transactions.iter().map(|transaction| self.log.find(&transaction.id()).unwrap().is_some()).collect()
     }
 
+    fn holds(&self, name: Predecessor) -> bool {
+        self.held.lock().unwrap().iter().any(|held| name == (&held.transaction).into())
+    }
+
     fn status(&self) -> Status {
-        let ready = matches!(*self.conduct.lock().unwrap(), Conduct::Honest);
-        Status { ready, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
+        let conduct = *self.conduct.lock().unwrap();
+        let (ready, is_cut_off) = (matches!(conduct, Conduct::Honest), matches!(conduct, Conduct::CutOff));
+        Status { ready, is_cut_off, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
     }
 
     fn schedule(&self) -> Schedule {
@@ -196,13 +205,27 @@ impl Node {
 
     pub fn with(world: &Arc<World>, log: Log, limits: Limits) -> Node {
         let limits = Limits { monitors: Limits::trusting_loopback().trusted, ..limits };
-        Node::launch(world, log, limits, Answers::default(), Conduct::Honest, None)
+        Node::launch(world, log, limits, Answers::default(), Conduct::Honest, None, Default::default())
+    }
+
+    /// A gateway that asks the admission service at `url`.
+    pub fn asking(world: &Arc<World>, url: String) -> Node {
+        let (limits, admission) = (Limits::trusting_loopback(), admission::Settings { url, timeout_ms: 10_000 });
+        Node::launch(world, world.log.clone(), limits, Answers::default(), Conduct::Honest, None, admission)
     }
 
     /// A gateway that has not been ready since its start.
     pub fn restarted(world: &Arc<World>, log: Log, clock_ms: Option<u64>) -> Node {
         let conduct = Conduct::Refusing(Refusal::Unavailable);
-        Node::launch(world, log, Limits::trusting_loopback(), Answers::of_gateway(), conduct, clock_ms)
+        Node::launch(
+            world,
+            log,
+            Limits::trusting_loopback(),
+            Answers::of_gateway(),
+            conduct,
+            clock_ms,
+            Default::default(),
+        )
     }
 
     fn launch(
@@ -212,9 +235,17 @@ impl Node {
         answers: Answers,
         conduct: Conduct,
         clock_ms: Option<u64>,
+        admission: admission::Settings,
     ) -> Node {
         let (conduct, clock_ms) = (Mutex::new(conduct), Mutex::new(clock_ms));
-        let backend = Arc::new(StandIn { world: world.clone(), log, answers: answers.clone(), conduct, clock_ms });
+        let backend = Arc::new(StandIn {
+            world: world.clone(),
+            log,
+            answers: answers.clone(),
+            conduct,
+            held: Mutex::default(),
+            clock_ms,
+        });
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let listener = (runtime.enter(), tidewater_api::bind(own_address()).unwrap()).1;
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -222,8 +253,7 @@ impl Node {
         runtime.spawn(
             (
                 runtime.enter(),
-                tidewater_api::serve(listener, identity, limits, &Default::default(), backend.clone(), answers)
-                    .unwrap(),
+                tidewater_api::serve(listener, identity, limits, &admission, backend.clone(), answers).unwrap(),
             )
                 .1,
         );

@@ -108,13 +108,14 @@ impl Gateway {
         let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.saving.pending();
+        status.is_cut_off = self.pacemaker.isolation.is_cut_off;
         status.stand_in_ms = self.peers.stand_in_ms(ctx);
         status.gateways_alive = ctx.schedule.epoch(running).map_or(0, |epoch| self.voters_in(base, epoch));
         status.declining = self.peers.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
         status.busiest = tidewater_saving::busiest(&ctx.saving, &self.peers);
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
-        let stopped = stands_still || ctx.since(self.final_at) > 3 * BEHIND;
+        let stopped = stands_still || base.lacks_finality(ctx.now);
         let wait = self.wait(base, status, stopped).map(|wait| past_retired_rules(wait, ctx.schedule.retired_below()));
         let (waiting_for, remedy) = wait.unzip();
         status.waiting_for = waiting_for;
@@ -130,8 +131,9 @@ impl Gateway {
             let since = ctx.now.saturating_sub(ALIVE_FOR);
             duty.leader != me && others.filter(|id| self.peers.is_fit(*id, slot, since)).count() >= duty.rule.receipts
         };
-        let known_to_all = self.draining_since.is_some_and(|since| ctx.since(since) > 100 * MS);
         let free = self.saving.leading().is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);
-        status.safe_to_stop = self.voter().is_none() || (known_to_all && free && status.pending == 0);
+        // The others must have had the time to hear that it is stopping.
+        let is_done = |since| self.voter().is_none() || (ctx.since(since) > 100 * MS && free && status.pending == 0);
+        status.safe_to_stop = self.draining_since.is_some_and(is_done);
     }
 }
