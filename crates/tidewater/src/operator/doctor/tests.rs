@@ -93,7 +93,8 @@ impl Scene {
     async fn findings(&self) -> Vec<Finding> {
         let readiness = self.unready.map_or(Ok(()), |why| Err(anyhow!(why)));
         let status = Some(Box::new(self.status.clone()));
-        let running = Process::Running { status, history: None, release: String::new(), readiness };
+        let running =
+            Process::Running { status, history: None, unchecked_height: 0, release: String::new(), readiness };
         let process = if self.is_running { running } else { Process::Stopped };
         let mut findings = process::examine(&self.patient, &process, &self.ledger).await;
         findings.extend(judge(&self.patient, &process, &self.ledger, Some(&self.status)));
