@@ -245,8 +245,12 @@ impl Pool {
                     let (verdict, ..) = self.at_head(from, &mut heads, &mut turn.state, read_by(), judge).await??;
                     if verdict == Verdict::Next && self.sent_in_turn(&hash).is_none() {
                         *judged = turn.state;
+                        // The entry that waits will run in its turn, and then admission refuses the repeat. Later nonces must not
+                        // wait for that, so the repeat is nobody's predecessor.
+                        let is_repeat = self.look(&hash, Held::waits_in_log) == Some(true);
+                        let sender = if is_repeat { &mut None } else { &mut turn.sender };
                         // A transaction that is sent again after it was skipped must be a new entry.
-                        return self.send(&mut turn.sender, keeping_nonce(unix_ms()), submission, Some(room)).await;
+                        return self.send(sender, keeping_nonce(unix_ms()), submission, Some(room)).await;
                     }
                 }
                 (Verdict::Early { next }, ..) => {

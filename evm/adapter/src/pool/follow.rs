@@ -100,7 +100,12 @@ impl Pool {
     /// Takes what has run in the open block.
     pub fn note_ran(&self, ran: &Ran) {
         let mut backlog = self.backlog.lock();
-        ran.iter().for_each(|(hash, gas)| backlog.ran(hash, *gas));
+        for (hash, gas) in ran {
+            backlog.ran(hash, *gas);
+            if let Some(early) = backlog.get(hash).filter(|held| held.waits_in_log()) {
+                self.wake_next(&early.signed);
+            }
+        }
     }
 
     /// Takes what the open block has just been offered, and the hashes of those that ran.
