@@ -25,7 +25,7 @@ use super::{
     membership::{Addresses, registration},
     moving,
     owner::{OwnerChoice, OwnerKey, UNOWNED_RISK},
-    place::{Place, how_to_take_over},
+    place::Place,
     shell_word,
 };
 
@@ -100,7 +100,10 @@ pub async fn run(args: Args) -> Result<()> {
         && let Ok(Some((_, page))) = ledger.query(Query::account(folder.key.public())).await
         && page.accounts.iter().all(|account| account.balance == 0)
     {
-        say!("Until `tidewater transfer` gives its key money for fees, it has only its free allowance.");
+        let (genesis, to, amount) = (shell_word(&args.genesis), folder.key.public(), terms.stake / 10);
+        let payer = args.key.as_deref().map_or("FUNDED_KEY_FILE".into(), shell_word);
+        say!("Until you give its key money for fees, it has only its free allowance:");
+        say!("  tidewater transfer --genesis {genesis} --key {payer} --to {to} --amount {amount}");
     }
     let key_file = shell_word(&folder.key_file);
     if is_locked(&Config::load(&folder.config_file())?.data_dir) {
@@ -118,23 +121,14 @@ pub async fn run(args: Args) -> Result<()> {
 async fn join(args: &Args, folder: &Folder, ledger: &Client, least: u64, payer: Option<&SecretKey>) -> Result<()> {
     let (key, name, api) = (&folder.key, &args.name, args.api());
     let gateways = registry_for(ledger, key.public()).await?;
-    match Place::of(&gateways, &key.public()) {
-        Place::Listed(entry) => {
-            check_entry(args, ledger, entry).await?;
-            folder.configure(args)?;
-            say!("{name} is registered already, as gateway {}.", entry.member.id);
-            return Ok(());
-        }
-        // A stranger who names the key must not keep it from joining.
-        Place::Awaited(Gateway { member, .. }) => {
-            if let Some(OwnerKey(owner)) = args.owner.required()?
-                && ledger.ownership(member.id).await?.1.owner == Some(owner)
-            {
-                bail!("that owner has named this folder's key for {}. {}", member.name, how_to_take_over(&member.name));
-            }
-        }
-        Place::Unlisted => {}
+    let place = Place::of(&gateways, &key.public());
+    if let Some(entry) = place.listed() {
+        check_entry(args, ledger, entry).await?;
+        folder.configure(args)?;
+        say!("{name} is registered already, as gateway {}.", entry.member.id);
+        return Ok(());
     }
+    place.require_no_replacement(ledger, args.owner.required()?).await?;
     // Only now, since a stake that has been raised does not bind a gateway which is registered.
     let stake = args.stake.unwrap_or(least);
     ensure!(stake >= least, "the stake must be at least {least}");

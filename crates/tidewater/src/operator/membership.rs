@@ -164,6 +164,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             let stake = stake.unwrap_or(terms.stake);
             repeat = repeat.with("--stake", stake);
             let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
+            Place::of(&gateways, &key.public()).require_no_replacement(&ledger, owner).await?;
             let members = ledger.genesis().gateways.iter().chain(gateways.iter().map(|gateway| &gateway.member));
             let register = |name: &str, zone: &str| registration(name, zone, &addresses, stake, owner);
             let action = register(&config.name, &zone_among(members.clone().map(|member| &*member.zone), &zone));

@@ -15,6 +15,8 @@ mod membership;
 mod moving;
 mod owner;
 mod place;
+#[cfg(test)]
+mod printed;
 mod rejoin;
 mod rules;
 mod sign_off;

@@ -21,6 +21,7 @@ use tidewater_rules::PublicKey;
 use super::{
     membership::Addresses,
     rules::{Changes, keep},
+    shell_word,
 };
 
 #[derive(clap::Subcommand)]
@@ -152,11 +153,17 @@ async fn draft(target: &Target, out: &Path, days: u64, order: Order) -> Result<(
     let order = OwnerOrder { owner, gateway: staker, name, number: ownership.orders, until_ms, action };
     let file = OrderFile::draft(ledger.genesis(), order, meant);
     file.create(out)?;
-    say!("{}\nWrote {}. Take it to `tidewater owner sign`.", file.describe(ledger.genesis()), out.display());
+    let sign = sign_command(&target.genesis, out);
+    say!("{}\nWrote {}. Take it to the owner's key, and run {sign}.", file.describe(ledger.genesis()), out.display());
     Ok(())
 }
 
+fn sign_command(genesis: &Path, order: &Path) -> String {
+    format!("`tidewater owner sign --genesis {} --key OWNER_KEY_FILE {}`", shell_word(genesis), shell_word(order))
+}
+
 fn sign(OrderPath { genesis, file: path }: &OrderPath, key: &Path) -> Result<()> {
+    let submit = format!("`tidewater owner submit --genesis {} {}`", shell_word(genesis), shell_word(path));
     let (genesis, key) = (read_genesis(genesis)?, keys::load(key)?);
     let mut file = OrderFile::read(path, &genesis)?;
     let (wanted, given) = (OwnerKey(file.order.owner), OwnerKey(key.public()));
@@ -165,14 +172,15 @@ fn sign(OrderPath { genesis, file: path }: &OrderPath, key: &Path) -> Result<()>
     ensure!(super::confirm::confirm("Sign it?")?, "not signed");
     file.signature = Some(file.order.sign(&genesis.chain(), &key));
     file.replace(path)?;
-    say!("Signed {}. Whoever has that file can give it to `tidewater owner submit`.", path.display());
+    say!("Signed {}. Whoever has that file can run {submit}.", path.display());
     Ok(())
 }
 
 async fn submit(OrderPath { genesis, file: path }: &OrderPath) -> Result<()> {
+    let sign = sign_command(genesis, path);
     let genesis = read_genesis(genesis)?;
     let OrderFile { order, signature, meant, .. } = OrderFile::read(path, &genesis)?;
-    let signature = signature.context("the order is not signed yet; take it to `tidewater owner sign`")?;
+    let signature = signature.with_context(|| format!("the order is not signed yet; its owner has to run {sign}"))?;
     ensure!(order.check(&genesis.chain(), &signature).is_ok(), "the order has been changed since it was signed");
     let next = match order.action {
         OwnerAction::Leave => "Keep the node running until `tidewater owner show` says until when it is locked.",

@@ -1,7 +1,11 @@
 //! Where a node's key stands in the ledger's registry. Every command asks here, so that all give one answer.
 
+use anyhow::{Result, bail};
 use tidewater_inbox::Gateway;
+use tidewater_ledger_client::Client;
 use tidewater_rules::PublicKey;
+
+use super::OwnerKey;
 
 #[derive(Clone, Copy)]
 pub enum Place<'a> {
@@ -18,6 +22,16 @@ impl<'a> Place<'a> {
         listed
             .or_else(|| registry.iter().find(|entry| entry.awaits(key)).map(Place::Awaited))
             .unwrap_or(Place::Unlisted)
+    }
+
+    /// Fails if the key is to be registered for the very `owner` who has named it. A stranger's naming must not keep it out.
+    pub async fn require_no_replacement(self, ledger: &Client, owner: Option<OwnerKey>) -> Result<()> {
+        if let (Place::Awaited(Gateway { member, .. }), Some(OwnerKey(owner))) = (self, owner)
+            && ledger.ownership(member.id).await?.1.owner == Some(owner)
+        {
+            bail!("that owner has named this key for {}. {}", member.name, how_to_take_over(&member.name));
+        }
+        Ok(())
     }
 
     pub fn listed(self) -> Option<&'a Gateway> {

@@ -91,6 +91,13 @@ async fn a_join_that_fails_is_finished_by_the_next_and_the_gateway_saves() {
     assert!(again.contains("is running") && !again.contains("tidewater run"), "{again}");
     save(&client(&bench.cluster.genesis, [format!("http://127.0.0.1:{}", ports.list()[1])]), "hello").await;
     assert_eq!(balance(&bench, SecretKey::from_seed(BANK).public()).await, 4 * STAKE);
+
+    // The transfer that it prints runs as it stands, and is not asked for again.
+    let transfer =
+        again.lines().find_map(|line| line.strip_prefix("  tidewater ").filter(|it| it.starts_with("transfer")));
+    succeeds(dir, transfer.unwrap());
+    assert!(balance(&bench, keys::load(&dir.join("oslo/node.key")).unwrap().public()).await >= STAKE / 10);
+    assert!(!succeeds(dir, &line).contains("free allowance"));
 }
 
 #[tokio::test]

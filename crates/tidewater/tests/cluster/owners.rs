@@ -75,7 +75,10 @@ async fn an_owner_signs_an_order_in_a_file_and_the_node_shows_it() {
     assert!(crate::doctor::Report::of(&dir.join("new/config.toml")).says("registration", advice));
     fails(dir, "gateway show --config new/config.toml", advice);
     let join = format!("join --genesis {genesis} --dir new --name other --zone z --address 127.0.0.1:1");
-    fails(dir, &format!("{join} --owner {}", owner.trim()), advice);
+    let register = "gateway register --config new/config.toml --zone z --address 127.0.0.1:1 --api http://127.0.0.1:1";
+    for line in [&join, register] {
+        fails(dir, &format!("{line} --owner {}", owner.trim()), advice);
+    }
     let shown = succeeds(dir, &format!("owner show --genesis {genesis} --gateway {new}"));
     assert!(shown.contains(owner.trim()) && shown.contains(&format!("{new}: id 8, active, in no epoch")), "{shown}");
 }

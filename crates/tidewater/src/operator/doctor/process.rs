@@ -133,7 +133,7 @@ fn step_while_unready(patient: &Patient, why: &str) -> String {
         format!("Start or mend the admission service at {}. The node needs no restart.", patient.config.admission.url)
     } else if is_any(&[DiskStuck]) {
         section("A disk is full")
-    } else if is_any(&[Unheard, NoParents]) {
+    } else if is_any(&[Unheard, NoParents, NothingFinal]) {
         section("A node is cut off")
     } else if is_any(&[PastSchedule, BacklogFull, AwaitsSlashings]) {
         LEDGER_STEP.into()

@@ -14,7 +14,7 @@ use crate::operator::place::Place;
 #[derive(clap::Args)]
 pub struct Target {
     #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
+    pub genesis: PathBuf,
     /// The gateway's name, or its node's public key. What reads as a key is never taken for a name.
     #[arg(long, value_name = "NAME")]
     gateway: String,
