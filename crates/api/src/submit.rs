@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_client::wire::{At, Cause, RpcError, fits_a_claim};
-use tidewater_protocol::{Client, Submission, Ticket, Vouch};
+use tidewater_protocol::{Submission, Ticket, Vouch};
 use tidewater_rules::{Level, Promise, Refusal, Transaction};
 use tokio::{
     sync::mpsc,
@@ -24,17 +24,17 @@ use crate::{
 /// An arrival up to this size is checked where it was read, which holds that thread for under a millisecond.
 const INLINE_COUNT: usize = 32;
 const INLINE_BYTES: usize = 256 * 1024;
+/// An arrival of a few cancels may be urgent, whatever else its connection brings. A proxy's brings many users'.
 const BRIEF_BYTES: usize = 2_048;
 /// A bad signature costs as much to find as this many good ones do to check.
 const BAD_SIGNATURE_COST: u64 = 16;
 
 fn is_small(transactions: &[Transaction]) -> bool {
-    transactions.len() <= INLINE_COUNT && transactions.iter().map(|t| t.bytes().len()).sum::<usize>() <= INLINE_BYTES
+    transactions.len() <= INLINE_COUNT && size(transactions) <= INLINE_BYTES
 }
 
-/// Whether it is no more than a few cancels.
-fn is_brief(transactions: &[Transaction]) -> bool {
-    transactions.iter().map(|transaction| transaction.bytes().len()).sum::<usize>() <= BRIEF_BYTES
+fn size(transactions: &[Transaction]) -> usize {
+    transactions.iter().map(|transaction| transaction.bytes().len()).sum()
 }
 
 fn take_out<T>(items: &mut Vec<T>, refused: &[(usize, Refusal)]) -> impl Iterator<Item = T> {
@@ -95,16 +95,19 @@ impl Server {
     /// Takes out those of one client's submissions that the node has no room for, before anything is spent on them.
     pub fn screen<T>(
         &self,
-        client: Client,
+        peer: &Peer,
         owners: &mut Vec<T>,
         transactions: &mut Vec<Transaction>,
     ) -> Vec<(T, Refusal)> {
-        // Only the admission service can tell whether one is urgent, and so has room where others have none.
-        let may_be_urgent = self.admission.is_some() && is_brief(transactions);
-        if transactions.is_empty() || may_be_urgent || !self.answers.is_pressed() || self.answers.recent.gap.is_open() {
+        if transactions.is_empty() || !self.answers.is_pressed() || self.answers.recent.gap.is_open() {
             return Vec::new();
         }
-        let refused = self.backend.screen(client, transactions);
+        // Only the admission service can tell whether one is urgent, and so has room where others have none.
+        let may_be_urgent = |bytes| bytes <= BRIEF_BYTES || peer.connection.may_be_urgent(bytes);
+        if self.admission.is_some() && may_be_urgent(size(transactions)) {
+            return Vec::new();
+        }
+        let refused = self.backend.screen(peer.client(), transactions);
         if !refused.is_empty() {
             self.answers.note_pressure();
         }
@@ -138,7 +141,7 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
             Err(error) => request.work = Work::Failed(error),
         }
     }
-    for ((_, request), refusal) in server.screen(peer.client(), &mut started, &mut transactions) {
+    for ((_, request), refusal) in server.screen(peer, &mut started, &mut transactions) {
         request.work = Work::Failed(refusal.into());
     }
     let verdicts;
@@ -178,33 +181,61 @@ fn try_another(why: &str) -> RpcError {
 impl Waiting {
     /// The promise as JSON.
     pub async fn finish(mut self, peer: &Peer) -> Result<Vec<u8>, RpcError> {
-        let promise = timeout_at(Instant::now() + self.wait, self.promise(peer)).await;
-        let promise = promise.map_err(|_| unknown("the wait has timed out"))??;
+        let Waiting { replies, transaction, level, wait, .. } = &mut self;
+        let promise = timeout_at(Instant::now() + *wait, async {
+            let reply = replies.recv().await;
+            tokio::select! {
+                biased;
+                promise = peer.promise_from(reply, transaction, *level) => promise,
+                () = await_cut(replies) => Err(cut_off()),
+            }
+        });
+        let promise = promise.await.map_err(|_| unknown("the wait has timed out"))??;
         Ok(to_json(&promise))
     }
+}
 
-    async fn promise(&mut self, peer: &Peer) -> Result<Promise, RpcError> {
-        let id = self.transaction.id();
-        let promise = match self.replies.recv().await {
+async fn await_cut(replies: &mut mpsc::UnboundedReceiver<Reply>) {
+    while !matches!(replies.recv().await, Some(Reply::CutOff) | None) {}
+}
+
+fn cut_off() -> RpcError {
+    try_another("is cut off from the chain")
+}
+
+impl Peer {
+    /// Goes from the protocol's reply to a promise of `level`.
+    async fn promise_from(
+        &self,
+        reply: Option<Reply>,
+        transaction: &Transaction,
+        level: Level,
+    ) -> Result<Promise, RpcError> {
+        let id = transaction.id();
+        let promise = match reply {
             Some(Reply::Placed(placement, offsets)) => placement.promise(id, offsets[0].1),
-            Some(Reply::Found(_, index)) => Box::pin(peer.find_repeat(id, index)).await?,
+            // The cut came before this call, and the log will not get that far.
+            Some(Reply::Found(_, index)) if self.lengths().at(level) <= index && self.backend.status().is_cut_off => {
+                return Err(cut_off());
+            }
+            Some(Reply::Found(_, index)) => Box::pin(self.find_repeat(id, index)).await?,
             Some(Reply::Refused(_, Refusal::Expired)) => {
-                Box::pin(peer.find_expired(id, self.transaction.fields().last_slot())).await?
+                Box::pin(self.find_expired(id, transaction.fields().last_slot())).await?
             }
             Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
             Some(Reply::NotAdmitted(_, reason)) => return Err(RpcError::not_admitted(&reason)),
             Some(Reply::NoRoom(..)) => return Err(unknown("the gateway has no room for this repeat")),
             Some(Reply::NotCaughtUp) => return Err(not_caught_up()),
-            Some(Reply::CutOff) => return Err(try_another("is cut off from the chain")),
+            Some(Reply::CutOff) => return Err(cut_off()),
             None => return Err(unknown("the node is stopping")),
         };
-        if promise.level() >= self.level {
+        if promise.level() >= level {
             return Ok(promise);
         }
-        let at = At { index: promise.index, level: self.level, timeout_ms: MAX_WAIT_MS };
-        let mut winner = Box::pin(peer.await_promise(at)).await;
+        let at = At { index: promise.index, level, timeout_ms: MAX_WAIT_MS };
+        let mut winner = Box::pin(self.await_promise(at)).await;
         if matches!(&winner, Ok(Some(winner)) if !fits_a_claim(winner)) {
-            winner = Box::pin(peer.await_promise(At { level: Level::Settled, ..at })).await;
+            winner = Box::pin(self.await_promise(At { level: Level::Settled, ..at })).await;
         }
         match winner {
             Ok(Some(winner)) if winner.id == id => Ok(winner),

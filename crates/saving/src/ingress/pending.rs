@@ -18,6 +18,7 @@ use std::{
 };
 
 use foldhash::HashMap;
+use tidewater_fees::{Bytes, Payer};
 use tidewater_rules::{
     Backing, Certificate, Fragment, FragmentId, Hash, Position, Predecessor, Refusal, SignedHeader, Slot, Transaction,
     merkle::Tree,
@@ -29,6 +30,7 @@ use self::{censorship::Appeals, forward::Stream, orphans::Orphans};
 use super::fair_queue::{Clients, Windows};
 use crate::{
     Client, Context, Submission,
+    fees::Funded,
     route::Route,
     window::{SendWindow, Terms},
 };
@@ -68,6 +70,8 @@ struct Item {
     /// It waits only for a checkpoint, since the log has it in this fragment: see [`unvouched`].
     logged_in: Option<FragmentId>,
     client: Client,
+    /// Its bytes are set aside there while it waits.
+    payer: Payer,
     submitted_at: Moment,
     forwarded_at: Moment,
 }
@@ -80,6 +84,7 @@ impl Item {
             is_parked: false,
             logged_in: None,
             client,
+            payer: Payer::Nobody,
             submitted_at,
             forwarded_at: Moment::START,
         }
@@ -216,7 +221,7 @@ impl Outbox {
             let adopted =
                 self.waiting.iter().filter(|(_, offset)| self.queue[(**offset - self.front) as usize].is_adopted());
             for id in adopted.map(|(id, _)| *id).collect::<Vec<Hash>>() {
-                self.resolve(&id, State::Done).for_each(drop);
+                self.drop_adopted(&id);
             }
         }
         self.skip_what_no_leader_needs();
@@ -242,17 +247,22 @@ impl Outbox {
         self.waiting.contains_key(id)
     }
 
+    /// Whether one of its own clients' transactions is waiting, or was saved from here and is not final.
+    pub fn answers_for(&self, name: Predecessor) -> bool {
+        self.own_item(name).is_some() || self.placed.contains_key(&name.id)
+    }
+
     /// The index of a transaction that was saved from here, which the log may still lack.
     pub fn placed_at(&self, id: &Hash) -> Option<u64> {
         self.placed.get(id).map(|(_, index, _)| *index)
     }
 
     /// Adds a ticket to a transaction that is waiting already.
-    pub fn join(&mut self, ticket: Ticket, id: &Hash) -> bool {
+    fn join(&mut self, ctx: &mut Context, ticket: Ticket, id: &Hash) -> bool {
         let Some(offset) = self.waiting.get(id).copied() else { return false };
         if self.item(offset).is_adopted() {
             // The submission takes its place, at the end of the queue.
-            self.resolve(id, State::Done).for_each(drop);
+            self.drop_adopted(id);
             return false;
         }
         if let State::Waiting { repeats, .. } = &mut self.item(offset).state {
@@ -260,19 +270,19 @@ impl Outbox {
             self.further_repeats += usize::from(repeats.len() > SURE_REPEATS);
         }
         if self.further_repeats > MAX_FURTHER_REPEATS {
-            self.forget_older_repeats();
+            self.dismiss_older_repeats(ctx);
         }
         true
     }
 
-    /// They get no answer, since a refusal would be untrue.
-    fn forget_older_repeats(&mut self) {
-        for offset in self.waiting.values() {
-            if let State::Waiting { repeats, .. } = &mut self.queue[(offset - self.front) as usize].state
+    fn dismiss_older_repeats(&mut self, ctx: &mut Context) {
+        for Item { state, transaction, .. } in &mut self.queue {
+            if let State::Waiting { repeats, .. } = state
                 && repeats.len() > SURE_REPEATS
             {
                 let older = (repeats.len() - SURE_REPEATS).div_ceil(2);
-                repeats.drain(SURE_REPEATS..SURE_REPEATS + older);
+                let tickets = repeats.drain(SURE_REPEATS..SURE_REPEATS + older).collect();
+                ctx.outputs().push(Output::NoRoom { tickets, transaction: transaction.clone(), is_cut_off: false });
                 self.further_repeats -= older;
             }
         }
@@ -288,27 +298,42 @@ impl Outbox {
     }
 
     /// Holds an admitted transaction until the send window covers it, or gives it back if it does now.
-    pub fn hold_unless_covered(&mut self, ctx: &Context, submission: Submission) -> Option<Submission> {
+    pub fn hold_unless_covered(&mut self, ctx: &Context, submission: Funded) -> Option<Funded> {
         self.clients.hold_unless_covered(ctx.now, submission, self.open_send_window(ctx))
     }
 
-    pub fn release_held(&mut self, ctx: &Context) -> Option<Submission> {
+    pub fn release_held(&mut self, ctx: &Context) -> Option<Funded> {
         self.clients.follow_time(ctx.now);
         self.clients.release(self.open_send_window(ctx))
     }
 
     /// For what is in flight or in the log, and so cannot be refused. If it came with an appeal, the submission takes that one's room.
-    pub fn join_or_push(&mut self, ctx: &Context, Submission { ticket, client, transaction, .. }: Submission) {
-        if !self.join(ticket, &transaction.id()) {
-            self.push(ctx, client, Some(ticket), transaction);
+    pub fn join_or_push(&mut self, ctx: &mut Context, submission: Funded) {
+        if self.join(ctx, submission.ticket, &submission.transaction.id()) {
+            ctx.refund(submission);
+        } else {
+            self.push_submission(ctx, submission);
         }
     }
 
+    pub fn push_submission(&mut self, ctx: &Context, Funded { submission, payer }: Funded) {
+        let Submission { ticket, client, transaction, .. } = submission;
+        self.push(ctx, client, Some(ticket), transaction);
+        self.item(self.end() - 1).payer = payer;
+    }
+
+    /// Nothing is set aside for it.
     pub fn push(&mut self, ctx: &Context, client: Client, ticket: Option<Ticket>, transaction: Transaction) {
         self.route.note(ctx.now, transaction.bytes().len());
         let item = self.wait(ctx, self.end(), client, ticket, transaction);
         self.queue.push_back(item);
         self.skip_what_no_leader_needs();
+    }
+
+    /// Sets aside the bytes of an item that must be ordered again, since the fragment that held it has lost.
+    fn fund_again(&mut self, ctx: &mut Context, offset: u64, former: Payer) {
+        let item = self.item(offset);
+        item.payer = ctx.budget.take_again(former, item.transaction.bytes().len());
     }
 
     /// Queues a transaction that the log has in a fragment that may still lose, unless a repeat has done so already.
@@ -350,7 +375,12 @@ impl Outbox {
         *last = fragment.max(*last);
     }
 
-    /// Ends the wait of a transaction, and gives its tickets.
+    /// Ends the wait of a transaction that came with an appeal. No submission waits for one, since it would have taken its place.
+    fn drop_adopted(&mut self, id: &Hash) {
+        assert!(self.resolve(id, State::Done).next().is_none(), "a submission would get no answer");
+    }
+
+    /// Ends the wait of a transaction, and gives its tickets. The caller owes each an answer.
     fn resolve(&mut self, id: &Hash, state: State) -> impl Iterator<Item = Ticket> + use<> {
         let mut tickets = (None, Vec::new());
         if let Some(offset) = self.waiting.remove(id) {
@@ -384,7 +414,7 @@ impl Outbox {
     /// Marks those of `ids` that are waiting as saved in `fragment`.
     fn save(&mut self, ctx: &mut Context, fragment: FragmentId, first: u32, ids: &[Hash]) -> Answered {
         let mut answered = Answered::default();
-        let (mut measured, mut own_bytes) = (false, 0);
+        let (mut measured, mut own_bytes, mut set_aside) = (false, 0, Bytes::default());
         self.measure_trip(ctx, fragment.position.slot, ids);
         for (id, place) in ids.iter().zip(first..) {
             let Some(offset) = self.waiting.get(id).copied() else { continue };
@@ -399,13 +429,18 @@ impl Outbox {
             }
             self.saved_end = self.saved_end.max(offset + 1);
             let item = self.item(offset);
+            let bytes = item.transaction.bytes().len();
             if item.forwarded_at != Moment::START && !item.is_adopted() {
-                own_bytes += item.transaction.bytes().len() as u64;
+                own_bytes += bytes as u64;
+                set_aside += Bytes::of(item.payer, bytes);
+            } else {
+                ctx.budget.give_back(item.client, item.payer, bytes);
             }
             let state = if item.is_adopted() { State::Done } else { State::Saved(fragment) };
             let tickets = self.resolve(id, state);
             answered.add(place, &self.item(offset).transaction, tickets);
         }
+        ctx.budget.saved(fragment, set_aside);
         if let Some(meter) = ctx.meter.as_mut().filter(|_| own_bytes > 0) {
             meter.saved(ctx.signer.now, fragment, own_bytes);
         }
@@ -458,7 +493,7 @@ impl Outbox {
     }
 
     /// Makes what was saved in a fragment that lost wait again, in its old place, and follows the log beyond its saved part. `seen` must include the log.
-    pub fn recover(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
+    pub fn recover(&mut self, ctx: &mut Context, chain: &Chain, seen: &Seen) {
         if self.saved_in.values().any(|id| has_lost(id, chain, seen)) {
             self.recover_each(ctx, chain, seen);
         }
@@ -466,7 +501,7 @@ impl Outbox {
     }
 
     /// The same, also if the items of one slot lie on several branches.
-    pub fn recover_each(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
+    pub fn recover_each(&mut self, ctx: &mut Context, chain: &Chain, seen: &Seen) {
         let has_lost = |id: &FragmentId| has_lost(id, chain, seen);
         self.orphans.may_be_new = true;
         self.saved_in.clear();
@@ -490,8 +525,9 @@ impl Outbox {
                 // Its user has sent it again.
                 self.item(offset).state = State::Done;
             } else {
-                let client = self.item(offset).client;
+                let Item { client, payer, .. } = *self.item(offset);
                 *self.item(offset) = self.wait(ctx, offset, client, None, transaction);
+                self.fund_again(ctx, offset, payer);
                 self.skip_what_no_leader_needs();
             }
         }
@@ -517,6 +553,10 @@ impl Outbox {
 
     /// Only for what the final log has ruled out.
     fn refuse(&mut self, ctx: &mut Context, id: &Hash, refusal: Refusal) {
+        if let Some(offset) = self.waiting.get(id).copied() {
+            let item = self.item(offset);
+            ctx.budget.give_back(item.client, item.payer, item.transaction.bytes().len());
+        }
         let tickets = self.resolve(id, State::Done);
         ctx.outputs().extend(tickets.map(|ticket| Output::Refused { ticket, refusal }));
     }

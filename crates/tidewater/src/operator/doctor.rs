@@ -135,6 +135,9 @@ async fn examine(patient: &Patient) -> Vec<Finding> {
         chain::view(patient, &process, &ledger),
     );
     let others = [files, machine::buffers(), outbound].into_iter();
+    let step =
+        "If one runs here, have your applications call from another address, such as 127.0.0.2, and list only that.";
+    let others = others.chain(patient.config.api.limits.warning().map(|warning| Check::Api.note(warning).then(step)));
     let others = others.chain(judge(patient, &process, &ledger, view.as_ref()));
     others.chain(life).chain(disk).chain(inbound).collect()
 }

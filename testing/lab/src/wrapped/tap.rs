@@ -9,7 +9,7 @@ use tidewater_net::{Class, Network};
 use tidewater_node::Role;
 use tidewater_protocol::{Client, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status};
 use tidewater_rules::{
-    ArmVote, Board, GatewayId, Holdings, Offence, Refusal, Signature, SignedHeader, Slot, Transaction,
+    ArmVote, Board, GatewayId, Holdings, Offence, Predecessor, Refusal, Signature, SignedHeader, Slot, Transaction,
 };
 use tokio::sync::watch;
 
@@ -174,6 +174,10 @@ impl Machine for Tap {
 
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
         self.node.knows(transactions)
+    }
+
+    fn holds(&self, name: Predecessor) -> bool {
+        self.node.holds(name)
     }
 
     fn gather_period(&self) -> Span {
