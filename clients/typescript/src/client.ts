@@ -3,6 +3,7 @@ import { isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Teller, type Ticket, type Withdrawal } from "./bridge.js";
 import { Clock, EXPIRY_SLOTS } from "./clock.js";
 import { amount, bool, bytes32, option, plainHex, u64 } from "./codec.js";
+import { Turns } from "./connections.js";
 import { type Key, toHex } from "./crypto.js";
 import { BrokenPromiseError, check, ExpiredError, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
 import { type FeedOptions, FeedReader } from "./feed/reader.js";
@@ -149,6 +150,8 @@ export class Client {
     this.#nodes.askFirst(new AbortController().signal, (peer) => peer.settledPromises(indexes));
   readonly #waits = { final: new Waits(this.#fetchPaths), settled: new Waits(this.#fetchPaths) };
   readonly #searches = new Searches();
+  /** A node asks the ledger four things at a time for an address. Claims that only wait for their payment leave those to the others. */
+  readonly #claims = { open: new Turns(4), accepted: new Turns(1) };
   readonly #pipelines = { signed: new Map<string, Pipeline>(), saved: new Map<string, Pipeline>() };
 
   /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
@@ -433,9 +436,12 @@ export class Client {
     return within(timeoutMs, signal, async (signal) => {
       // Once most nodes have tried the claim in vain, the height of the first block that was seen afterwards.
       let [isTried, triedAt] = [false, undefined as number | undefined];
-      for (; ; await sleep(pauseMs, signal)) {
+      let isClaimed = false;
+      /** Gives the fate that ends the claim, if there is one. */
+      const press = async (): Promise<Fate | undefined> => {
         const fate = await this.fate(promised, { signal }).catch(noteFailures);
-        if (!fate) continue;
+        if (!fate) return undefined;
+        isClaimed = fate.fate === "claimed";
         if (fate.fate === "settled" || fate.fate === "paid") return fate;
         if (fate.fate === "claimed") {
           const { claim_blocks } = this.verifier.epoch(promise.fragment.header.slot).terms ?? this.verifier.genesis;
@@ -452,6 +458,12 @@ export class Client {
         }
         // A node may drop a claim that it says it has passed on.
         this.#nodes.demote(this.#nodes.first);
+        return undefined;
+      };
+      const turns = () => (isClaimed ? this.#claims.accepted : this.#claims.open);
+      for (; ; await sleep(pauseMs, signal)) {
+        const fate = await turns().run(signal, press);
+        if (fate) return fate;
       }
     }).catch((error: unknown) => {
       throw isTimeout(error) && !signal?.aborted ? new NoAnswerError(failures) : error;

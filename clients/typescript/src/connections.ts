@@ -7,6 +7,8 @@ export class Turns {
   #answeredAt = -Infinity;
   readonly #waiting = new Set<() => void>();
 
+  constructor(private readonly most = MOST_CALLS) {}
+
   /** Whether calls wait here, behind others that the node has answered within the last `ms`. */
   isMoving(ms: number): boolean {
     return this.#waiting.size > 0 && performance.now() - this.#answeredAt < ms;
@@ -14,7 +16,7 @@ export class Turns {
 
   /** Rejects with the signal's reason if that fires before the turn. */
   async run<T>(signal: AbortSignal, call: () => Promise<T>): Promise<T> {
-    if (this.#open < MOST_CALLS) this.#open++;
+    if (this.#open < this.most) this.#open++;
     else await this.#wait(signal);
     try {
       const answer = await call();

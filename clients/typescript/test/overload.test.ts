@@ -160,3 +160,16 @@ test("expired transactions share the search of the log, and wait out a node's li
   assert.deepEqual(outcomes, ["ordered", ...many(199, () => "never_ordered")]);
   assert(seen.promises < 100, `${seen.promises} calls`);
 });
+
+test("claims take turns at the ledger", async (context) => {
+  const [run, client, seen] = [mockTime(context, 100), new Client(genesis, ["http://a.invalid"]), { open: 0, most: 0 }];
+  const held = preconfirmation(client.verifier, new Branch("a").promise(0, "saved") ?? assert.fail(), transaction("a"));
+  context.mock.method(client, "fate", async () => {
+    seen.most = Math.max(seen.most, ++seen.open);
+    await after(500);
+    seen.open--;
+    return { fate: "paid" };
+  });
+  const { end } = await run(Promise.all(many(40, () => client.claim(held))));
+  assert.deepEqual([end, seen.most], ["ok", 4]);
+});

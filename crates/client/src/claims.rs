@@ -179,14 +179,21 @@ impl Client {
     }
 
     /// Waits for an accepted claim to be paid, and gives the amount. It does not wait for [a late one](Client::is_late).
+    ///
+    /// It fails at once if the transaction settles at the promised index after all, since no fate then shows the payment.
     pub async fn payment(&self, promise: &Promise) -> Result<u64, Error> {
         let schedule = self.verifier().schedule();
         let limit = self.timeout
             + Duration::from_millis(schedule.genesis().block_ms * (schedule.newest_terms().claim_blocks + 2));
         let paid = || async {
-            Ok(if let Fate::Paid { amount, .. } = self.fate(promise).await? { Some(amount) } else { None })
+            let kept = "the promise was kept after all; the ledger still pays a claim that it had accepted";
+            Ok(match self.fate(promise).await? {
+                Fate::Paid { amount, .. } => Some(Ok(amount)),
+                Fate::Settled => Some(Err(std::io::Error::other(kept).into())),
+                _ => None,
+            })
         };
-        poll(Instant::now() + limit, POLL, "no block shows a payment yet", paid).await
+        poll(Instant::now() + limit, POLL, "no block shows a payment yet", paid).await?
     }
 }
 

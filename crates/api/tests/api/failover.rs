@@ -84,6 +84,7 @@ async fn a_promise_shown_to_one_client_alone_convicts_and_is_paid() {
     assert_eq!(client.fate(&lost).await.unwrap(), Fate::Lost);
     assert!(client.report(&kept_promise).await.unwrap().is_none());
     assert_eq!(client.claim(&kept_promise, &kept[0]).await.unwrap(), Fate::Settled);
+    assert!(client.payment(&kept_promise).await.unwrap_err().to_string().contains("was kept"));
 
     let before = client.balance(user().public()).await.unwrap().1;
     let gateway = world.schedule().duty(Slot(1)).unwrap().leader;
