@@ -33,11 +33,29 @@ Eight gateways on one core, 48 pipes on three others, at half the capacity. One 
 | --- | --- | --- | --- |
 | Twice the capacity for 5 s, in 0.6.0 (by the tester) | | never | 10 to 27 |
 | The same, two runs | 1.5 (6f5defd6) | 10 s; 15 s | 1.5; 1.55 |
+| The same | 1.25 | about 15 s | 1.3 |
 | Three gateways frozen for 8 s | 1.5 (6f5defd6) | 15 to 20 s | 1.7 |
 | The same | 1.25 | 15 to 20 s | 1.8 |
 
 The two figures for a retry are within the noise there. In `few_retries_are_refused_by_a_gateway_that_takes_only_so_many`, 1.25 has about 1,560 retries refused for 5,000 saved.
 A penalty for a refused retry was tried there too and dropped: it did little, and took a lone send's spare offers.
+
+`scripts/time-clients`, before and after, in sends a second. Rows that the change cannot reach moved by up to 45% between the two runs, so these show only that nothing collapsed.
+
+| Payload | Pipe | Rust's `send` | TypeScript's `send` |
+| --- | --- | --- | --- |
+| 110 B | 19,506; 22,267 | 28,474; 30,592 | 9,127; 10,570 |
+| 6,000 B | 1,745; 1,953 | 2,114; 2,010 | 234; 252 |
+| 128 KiB | 136; 155 | 166; 151 | 98; 79 |
+
+Rust's processor time for a small send was 32.2 and 32.4 µs.
+
+## The lab still has its own retries
+
+A trial, dad015b1, has `run` and `simulate` use this policy. It found that pauses after faults grew too long, which is fixed.
+It passed 23 of the 24 tests of `simulations` without many seeds, and after that fix the last one too. Two floods saved everything. The four tests over 48 seeds were not run to their end.
+By reading, it fails `a_client_waits_as_long_as_a_refusal_asks`, since the libraries try a second gateway at once. It also changes what the lab measures:
+clients leave a silent gateway after 1 s and not 300 ms, and without `traffic.hedging` they do not return to it.
 
 ## What remains
 
