@@ -74,7 +74,8 @@ fn send_to(manner: Manner) -> Record {
     let gateways = vec![listen(manner), listen(Manner::Saves)];
     let setting = Setting {
         gateways,
-        hedging: None,
+        zones: vec![0; 2],
+        hedging: false,
         slack_us: 0,
         round_us: 60,
         signed_notices: false,
