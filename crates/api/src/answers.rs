@@ -130,7 +130,7 @@ impl Answers {
         Answers { recent: Arc::new(Recent::at_start()), ..Answers::default() }
     }
 
-    /// Takes `Saved`, `Signed`, `Found` and `Refused`, and ignores other outputs.
+    /// Takes `Saved`, `Signed`, `Found`, `Refused` and `NoRoom`, and ignores other outputs.
     pub fn deliver(&self, output: Output) {
         match output {
             Output::Saved { tickets, header: fragment, backing, tree } => {
@@ -148,6 +148,12 @@ impl Answers {
                     self.note_pressure();
                 }
                 self.dismiss(ticket, Reply::Refused(ticket as u32, refusal));
+            }
+            Output::NoRoom { tickets, transaction, is_cut_off } => {
+                for ticket in tickets {
+                    let no_room = || Reply::NoRoom(ticket as u32, transaction.clone());
+                    self.dismiss(ticket, if is_cut_off { Reply::CutOff } else { no_room() });
+                }
             }
             _ => {}
         }
@@ -176,12 +182,11 @@ impl Answers {
         unix_us().abs_diff(self.pressed_at.load(Relaxed)) < PRESSURE_MICROS
     }
 
-    /// Keeps an event for the status. If the gateway is cut off, it ends the waits that have begun. Later ones go on, so clients
-    /// do not circle while the whole chain stands still.
+    /// Keeps an event for the status. If the gateway is cut off, it ends the waits that have begun. Later ones are turned away
+    /// as they come.
     pub fn event(&self, event: &Event) {
         if matches!(event, Event::CutOff) {
-            let sinks = Vec::from_iter(self.routes.lock().unwrap().by_session.values().map(|route| route.sink.clone()));
-            sinks.iter().for_each(|sink| sink.post(Reply::CutOff, false));
+            self.end_waits();
         }
         if !matches!(event, Event::Stage { .. }) {
             let History { events, lost_turn, .. } = &mut *self.history.lock().unwrap();
@@ -192,6 +197,18 @@ impl Answers {
             events.drain(..events.len().saturating_sub(MAX_EVENTS - 1));
             events.push_back((unix_ms, event.clone()));
         }
+    }
+
+    /// The protocol has forgotten all submissions, as in a restart. So their waits end, and the gateway again does not know what
+    /// it has answered.
+    pub fn start_anew(&self) {
+        self.recent.gap.reopen();
+        self.end_waits();
+    }
+
+    fn end_waits(&self) {
+        let sinks = Vec::from_iter(self.routes.lock().unwrap().by_session.values().map(|route| route.sink.clone()));
+        sinks.iter().for_each(|sink| sink.post(Reply::CutOff, false));
     }
 
     /// Keeps a proof for the status and for `tw_offences`.

@@ -10,7 +10,9 @@ use tidewater_api::{Backend, Ledger};
 use tidewater_client::wire::{Margin, PeerStatus, Registration};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_protocol::{Client, LedgerWord, Message, Status, Submission};
-use tidewater_rules::{ArmVote, Block, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_rules::{
+    ArmVote, Block, Offence, Predecessor, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
+};
 use tidewater_runtime::Source;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
@@ -26,6 +28,7 @@ pub struct NodeBackend {
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::PageCache,
     pub registration: OwnRegistration,
+    pub settings_hash: tidewater_rules::Hash,
     /// What the ledger's leader first answered.
     pub posted: OnceLock<LedgerWord>,
     /// See [`LedgerWord::is_superseded`].
@@ -101,6 +104,10 @@ impl Backend for NodeBackend {
         self.core.shared.protocol.inspect(|driver| driver.machine().knows(transactions)).unwrap_or_default()
     }
 
+    fn holds(&self, name: Predecessor) -> bool {
+        self.core.shared.protocol.inspect(|driver| driver.machine().holds(name)).unwrap_or_default()
+    }
+
     fn status(&self) -> Status {
         let (until, status) = &mut *self.status.lock();
         if self.core.shared.clocks.micros() >= *until {
@@ -166,6 +173,10 @@ impl Backend for NodeBackend {
 
     fn registration(&self) -> Option<Registration> {
         self.registration.get()
+    }
+
+    fn settings_hash(&self) -> Option<tidewater_rules::Hash> {
+        Some(self.settings_hash)
     }
 
     fn network_warning(&self) -> Option<String> {

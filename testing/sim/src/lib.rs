@@ -7,6 +7,7 @@ mod absences;
 mod adoption;
 mod agenda;
 mod board;
+mod budgets;
 mod campaign;
 mod claimants;
 mod claims;
@@ -38,6 +39,7 @@ mod statements;
 mod streams;
 mod successors;
 mod tape;
+mod tickets;
 mod world;
 
 use std::collections::BTreeMap;
