@@ -1,6 +1,6 @@
 //! Whose bytes a gateway pays for, and what it forwards for others.
 
-use tidewater_fees::{Meter, Pledge, Total};
+use tidewater_fees::{Funds, Meter, Pledge, Purse, Total};
 
 use super::{appeals::save, *};
 
@@ -84,4 +84,68 @@ fn a_stranger_gets_no_more_than_the_allowance_by_repeating_what_was_appealed() {
     assert!(!outputs.iter().any(|output| matches!(output, Output::Refused { .. })));
     let signed = outputs.iter().map(|output| if let Output::Total(signed) = output { signed.total.bytes } else { 0 });
     assert_eq!(signed.max().unwrap() / 100_000, 1);
+}
+
+/// How many tickets each output answers, if it is one for lack of room.
+fn without_room(rig: &mut Rig) -> Vec<usize> {
+    let count = |output| if let Output::NoRoom { tickets, .. } = output { Some(tickets.len()) } else { None };
+    rig.base.ctx.outputs().drain(..).filter_map(count).collect()
+}
+
+fn from_stranger(transaction: &Transaction) -> Submission {
+    Submission {
+        ticket: 0,
+        client: Client::Address(0),
+        connection: 0,
+        vouch: Vouch::None,
+        transaction: transaction.clone(),
+    }
+}
+
+#[test]
+fn a_repeat_of_an_appeal_that_the_allowance_does_not_cover_is_answered_and_not_held() {
+    let mut rig = charged();
+    let [own, appealed] = rig.transactions(2, 100_000).try_into().unwrap();
+    rig.hear(rig.leader, signed_appeal(&rig, rig.leader, &appealed));
+    rig.admit(vec![from_stranger(&own), from_stranger(&appealed)]);
+    assert_eq!(without_room(&mut rig), [1]);
+    assert_eq!([&own, &appealed].map(|transaction| rig.saving.holds(transaction.into())), [true, false]);
+}
+
+#[test]
+fn what_is_refused_after_a_wait_gives_its_bytes_back() {
+    for client in [Client::Address(0), CLIENT] {
+        let mut rig = charged();
+        let purse = Purse { gateway: rig.me, staker: rig.me, available: 350_000 };
+        rig.base.ctx.saving.hear_funds(Arc::new(Funds { price: 1 << 20, open_from: Slot(0), purses: vec![purse] }));
+        let after = Some((&rig.transactions(1, 0)[0]).into());
+        for nonce in 0..10 {
+            let chain = rig.base.ctx.schedule.chain();
+            let orphan = Transaction::sign_after(chain, &key(50), nonce, Slot(9), after, &[0; 100_000]).unwrap();
+            rig.admit(vec![Submission { client, ..from_stranger(&orphan) }]);
+            assert!(rig.base.ctx.saving.budget.unsaved_bytes() > 100_000);
+            rig.base.ctx.now += 600 * MS;
+            rig.base.chain.progress_at = rig.base.ctx.now;
+            rig.admit(Vec::new());
+            let answer = rig.base.ctx.outputs().pop();
+            assert!(matches!(answer, Some(Output::Refused { refusal: Refusal::PredecessorMissing, .. })), "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_is_shut_out_repeats_its_last_total_of_that_leaders_earlier_turn() {
+    let mut rig = charged();
+    let schedule = rig.base.ctx.schedule.clone();
+    let next_turn = (2..).map(Slot).find(|slot| schedule.duty(*slot).unwrap().leader == rig.leader).unwrap();
+    let (fragment, ctx) = (rig.base.chain.held_id(), &mut rig.base.ctx.saving);
+    ctx.meter.as_mut().unwrap().saved(Moment::START, fragment, 1_000);
+    ctx.pass_totals_on(true);
+    let bytes = |message| if let Message::Total(signed) = message { Some(signed.total.bytes) } else { None };
+    assert_eq!(Vec::from_iter(rig.sent().filter_map(bytes)), [1_000]);
+    let repeated = [Slot(2), next_turn, next_turn].map(|slot| {
+        rig.base.ctx.saving.repeat_totals(slot);
+        Vec::from_iter(rig.sent_to_all().into_iter().filter_map(bytes))
+    });
+    assert_eq!(repeated, [vec![], vec![1_000], vec![]]);
 }

@@ -6,7 +6,7 @@
 use tidewater_rules::{Predecessor, Refusal};
 
 use super::STALLED;
-use crate::{Client, Saving, Scope, Submission, Vouch};
+use crate::{Client, Saving, Scope, Submission, Vouch, fees::Funded};
 use tidewater_messages::Output;
 use tidewater_time::Span;
 
@@ -34,9 +34,12 @@ impl Saving {
 
     /// Takes an admitted submission, if the gateway can afford it.
     pub(super) fn take(&mut self, scope: &mut Scope, submission: Submission, hurries: bool) {
-        if !scope.ctx.affords(&submission) {
-            return self.refuse_held(scope, submission, Refusal::AllowanceSpent);
-        }
+        let submission = match scope.ctx.fund(submission) {
+            Ok(funded) => funded,
+            Err(unfunded) => {
+                return self.turn_away(scope, unfunded, super::unless_in_doubt(scope, Refusal::AllowanceSpent));
+            }
+        };
         let after = submission.transaction.fields().after();
         let predecessor = after.map_or(Whereabouts::Ahead, |after| self.whereabouts(scope, submission.client, after));
         if hurries {
@@ -47,7 +50,8 @@ impl Saving {
             self.successors.add(scope.ctx.now, submission);
         } else {
             let refusal = if predecessor == Whereabouts::Absent { self.why_absent(scope) } else { Refusal::Overloaded };
-            self.refuse_held(scope, submission, refusal);
+            let submission = self.release(scope, submission, refusal);
+            self.turn_away(scope, submission, super::unless_in_doubt(scope, refusal));
         }
         self.release_successors(scope);
     }
@@ -70,7 +74,7 @@ impl Saving {
     }
 
     /// Holds a submission in its client's queue until the send window covers it.
-    pub(crate) fn submit(&mut self, scope: &mut Scope, submission: Submission) {
+    pub(crate) fn submit(&mut self, scope: &mut Scope, submission: Funded) {
         self.successors.wake_own(&submission);
         if let Some(covered) = self.outbox.hold_unless_covered(scope.ctx, submission) {
             self.enqueue(scope, covered);
@@ -78,28 +82,32 @@ impl Saving {
     }
 
     /// Forwards a submission that the send window covers, unless its predecessor has dropped out meanwhile.
-    fn enqueue(&mut self, scope: &mut Scope, submission: Submission) {
+    fn enqueue(&mut self, scope: &mut Scope, submission: Funded) {
         let after = submission.transaction.fields().after();
         if after.is_some_and(|after| !self.outbox.leads_up_to(after, scope.chain, &self.seen)) {
             return self.refuse_held(scope, submission, self.why_absent(scope));
         }
         self.successors.wake(&submission.transaction);
-        self.outbox.push(scope.ctx, submission.client, Some(submission.ticket), submission.transaction);
+        self.outbox.push_submission(scope.ctx, submission);
     }
 
     fn whereabouts(&mut self, scope: &Scope, client: Client, after: Predecessor) -> Whereabouts {
         if self.outbox.leads_up_to(after, scope.chain, &self.seen) || self.outbox.clients.holds_for(client, after) {
             Whereabouts::Ahead
-        } else if self.outbox.clients.holds(after) || self.successors.holds(after) {
+        } else if self.has_in_line(after) {
             Whereabouts::Beside
         } else {
             Whereabouts::Absent
         }
     }
 
-    /// A gateway that is behind cannot tell whether the log has a predecessor.
-    fn why_absent(&self, scope: &Scope) -> Refusal {
-        let can_tell = scope.view.is_current && scope.chain.held().header.slot == scope.chain.running();
+    /// A gateway can tell that the log lacks a predecessor only if it has all that was saved a successor's wait ago. It does not
+    /// while it is behind, nor around a takeover: the last leader may have saved more, and its tail counts only from a checkpoint.
+    fn why_absent(&self, Scope { ctx, chain, view, .. }: &Scope) -> Refusal {
+        let (held, best) = (&chain.held().header, &chain.best().header);
+        let is_level = held.slot == chain.running() && best.time_ms <= held.time_ms + PREDECESSOR_WAIT.ms() / 2;
+        let is_steady = ctx.since(self.stalled_at) > PREDECESSOR_WAIT && chain.saved_len() == held.end_index();
+        let can_tell = view.is_current && is_level && is_steady;
         if can_tell { Refusal::PredecessorMissing } else { Refusal::Unavailable }
     }
 
@@ -138,11 +146,17 @@ impl Saving {
         }
     }
 
-    fn refuse_held(&mut self, scope: &mut Scope, submission: Submission, refusal: Refusal) {
+    /// Lets go of one that is about to be refused.
+    fn release(&mut self, scope: &mut Scope, submission: Funded, refusal: Refusal) -> Submission {
         if refusal == Refusal::Overloaded {
             self.refused.insert(scope.ctx.now, &submission.transaction.id());
         }
+        scope.ctx.refund(submission)
+    }
+
+    fn refuse_held(&mut self, scope: &mut Scope, submission: Funded, refusal: Refusal) {
+        let ticket = self.release(scope, submission, refusal).ticket;
         let refusal = super::unless_in_doubt(scope, refusal);
-        scope.ctx.outputs().push(Output::Refused { ticket: submission.ticket, refusal });
+        scope.ctx.outputs().push(Output::Refused { ticket, refusal });
     }
 }

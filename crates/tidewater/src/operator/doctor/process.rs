@@ -133,7 +133,7 @@ fn step_while_unready(patient: &Patient, why: &str) -> String {
         format!("Start or mend the admission service at {}. The node needs no restart.", patient.config.admission.url)
     } else if is_any(&[DiskStuck]) {
         section("A disk is full")
-    } else if is_any(&[Unheard, NoParents]) {
+    } else if is_any(&[Unheard, NoParents, NothingFinal]) {
         section("A node is cut off")
     } else if is_any(&[PastSchedule, BacklogFull, AwaitsSlashings]) {
         LEDGER_STEP.into()
@@ -148,7 +148,7 @@ fn step_while_unready(patient: &Patient, why: &str) -> String {
 
 fn judge_pruning(history: &HistoryStatus) -> Option<Finding> {
     let found = format!("nothing is pruned, since {}", history.not_pruning.as_ref()?);
-    let step = "Add an archive on other storage. Or, if the folder itself outlives the loss of a disk, give it `redundant = true`.";
+    let step = "Add an archive on another server or disk. Or, if one archive by itself outlives the loss of a disk, give it `redundant = true`.";
     Some(match history.pruned_height {
         0 => Check::Archive.note(found).then(step),
         height => Check::Archive.wrong(format!("{found}; it has the only copy of the blocks up to {height}"), step),
