@@ -18,6 +18,20 @@ All that lost were only argued.
 | Evidence that comes after the start | It is stored, and stops the next start | Stopping a running ledger: the first height is signed at once anyway, and after an agreed fork any holder of an old block could stop it. |
 | A first start | The same rule, but no longer than the chain is old, and at least 3 s | No check, as before: `init` on emptied replicas founded a second ledger beside running gateways. |
 
+## Cost
+
+Seconds until the replicas were ready, with three replicas and eight gateways as processes on a busy machine, in one run each.
+
+| Start | 0.6.0 | `a1b08578` |
+| --- | --: | --: |
+| The first, of all nodes | 2.2 | 0.5 |
+| One replica beside two that run (three tries) | 0.2 to 1.8 | 0.2 to 1.9 |
+| All nodes after a kill | 2.1 | 3.0 |
+| The same with one gateway down | 2.0 | 5.1 |
+| The same with every gateway down | 2.0 | 21.9 |
+
+The first row differs by the chance of an election. Each gateway and follower also replaces one small file for each block, in the background. A replica that restarts beside a leader has it commit one empty entry.
+
 ## The model
 
 `crates/ledger/src/raft/model/gateways.rs` adds blocks and eight gateways to [the model of rejoining](when-a-replica-may-go-on.md#the-model). Any number of replicas may forget anything. Each block
@@ -28,6 +42,9 @@ reaches three gateways, and the 20 s never run out. The inquiry is the product's
 | The product's | No height is signed twice in 1,000 runs |
 | Go on without waiting for answers, as 0.6.0 did | Signs a height twice at seed 380 |
 | Ignore what gateways show | At seed 8 |
-| Also take an operator's word on a restored folder | At seed 18,168. No gateway has a later block there, so it is part of the stated bound. |
+| Ignore the other replicas' files of blocks | At seed 18,168 |
+
+The model first had no files of blocks, and forked at seed 18,168. A false word of an operator was blamed for that, wrongly. All replicas had gone back a few terms and lost no block. One later got its newer folder back, whose log had a higher term
+and fewer blocks. The product's older check of the others' files refuses that log, so the model got that check too. Its operators give only true words.
 
 The model cannot show why answers must be younger than the other processes: its restarted replica never counts itself as bound, where a real one reads that from its snapshot.
