@@ -53,7 +53,8 @@ export class Nodes {
   ) {
     this.#urls = [...new Set(urls)];
     const [retries, review] = [new Retries(this.#urls), (url: string) => this.#review(url)];
-    this.#gateways = { count: this.count, verifier, retries, uploads: new Uploads(), review };
+    const promote = (url: string) => void (url === this.first || this.promote(url));
+    this.#gateways = { count: this.count, verifier, retries, uploads: new Uploads(), review, promote };
     const bad = this.#urls.find((url) => !isUsable(url));
     if (bad !== undefined) throw new TypeError(`${JSON.stringify(withoutSecrets(bad))} is not an http or https URL`);
     if (urls.length === 0) throw new TypeError("a client needs at least one node");

@@ -14,8 +14,10 @@ export interface Gateways {
   verifier: Verifier;
   retries: Retries;
   uploads: Uploads;
-  /** Tells reads which gateway has just answered or failed. */
+  /** Tells reads which gateway may just have failed. */
   review(url: string): void;
+  /** Has reads begin at a gateway that has just given a promise. */
+  promote(url: string): void;
 }
 
 export interface Submission<T> {
@@ -131,7 +133,7 @@ export class Offers<T> {
       (answer) => {
         if (this.#life.aborted) return;
         retries.notePromise(performance.now(), attempts, offer);
-        this.gateways.review(url);
+        this.gateways.promote(url);
         if (needsNewConnection) this.submission.reconnect(url);
         this.resolve(answer);
         this.#end(OVER, true);

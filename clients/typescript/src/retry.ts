@@ -9,7 +9,7 @@ import { Ranking } from "./ranking.js";
 
 const PAUSE_MS = { least: 50, unreachable: 250, longest: 2000, longestFault: 500, longestAsked: 5000 };
 const LOOK_MS = { least: 10, longest: 400 };
-const [REFUND, SILENT_NEIGHBOURS] = [1.25, 3];
+const [REFUND, OUTAGE_REFUND, SILENT_NEIGHBOURS] = [1.25, 8, 3];
 const FAULTS = ["unavailable", "allowance_spent", "not_a_gateway", "method_not_found"];
 
 /** One submission of a transaction to one gateway. */
@@ -18,7 +18,8 @@ export interface Offer {
   needsNewConnection: boolean;
   at: number;
   bytes: number;
-  earnsRefund: boolean;
+  /** What the budget earns if it gets a promise or a verdict. */
+  refund: number;
 }
 
 /** Why an offer has ended with no promise. */
@@ -122,7 +123,7 @@ export class Retries {
     this.#ranking.noteSend(now);
     const delayMs = isHedged ? this.#ranking.delayMs : undefined;
     const url = (delayMs ? this.#ranking.best(now) : undefined) ?? this.best(now);
-    const offer = { url, needsNewConnection: false, at: now, bytes, earnsRefund: false };
+    const offer = { url, needsNewConnection: false, at: now, bytes, refund: 0 };
     return new Attempts(offer, patienceMs, isHedged, now + (delayMs ?? Infinity));
   }
 
@@ -161,10 +162,10 @@ export class Retries {
     return { ...latest, url, needsNewConnection: isAlone && this.#health(url).probe(now), at: now };
   }
 
-  #offer(now: number, { latest: { bytes } }: Attempts, url: string, earnsRefund: boolean): Offer {
+  #offer(now: number, { latest: { bytes } }: Attempts, url: string, refund = 0): Offer {
     const gateway = this.#health(url);
     const needsNewConnection = gateway.probe(now) && Boolean(gateway.failure?.isSilence);
-    return { url, needsNewConnection, at: now, bytes, earnsRefund };
+    return { url, needsNewConnection, at: now, bytes, refund };
   }
 
   /** To a gateway that has not had the transaction, if the last offer's trouble is its own gateway's. */
@@ -172,15 +173,14 @@ export class Retries {
     const { latest, latestSetback: setback } = attempts;
     const untried = this.urls.filter((url) => !attempts.dealings.has(url));
     const best = setback && least(untried, (url) => this.#rank(now, url));
-    if (best && (setback.kind === "unreached" || setback.pauseMs === null))
-      return this.#offer(now, attempts, best, false);
+    if (best && (setback.kind === "unreached" || setback.pauseMs === null)) return this.#offer(now, attempts, best);
     if (best && setback.kind === "fault" && attempts.hasFreeMove && !this.#health(best).failure) {
       attempts.hasFreeMove = false;
-      return this.#offer(now, attempts, best, false);
+      return this.#offer(now, attempts, best);
     }
     if (setback?.kind === "refusal" || this.isSound(now, latest.url)) return undefined;
     const proven = untried.find((url) => this.#health(url).hasBeenPromptSince(latest.at));
-    return proven === undefined ? undefined : this.#offer(now, attempts, proven, false);
+    return proven === undefined ? undefined : this.#offer(now, attempts, proven);
   }
 
   #paidMove(now: number, attempts: Attempts): Offer | undefined {
@@ -202,7 +202,8 @@ export class Retries {
     const urls = [...this.urls.slice(first), ...this.urls.slice(0, first)].filter(mayHave);
     const url = least(urls, (url) => [attempts.offersTo(url), ...this.#rank(now, url)]);
     if (url === undefined) return undefined;
-    if (this.#ranking.spend(now)) return this.#offer(now, attempts, url, isRepair);
+    const refund = attempts.latestSetback?.kind === "refusal" ? REFUND : OUTAGE_REFUND;
+    if (this.#ranking.spend(now)) return this.#offer(now, attempts, url, isRepair ? refund : 0);
     if (isRepair) this.#reservedUntil = now + 2 * LOOK_MS.longest;
     return undefined;
   }
@@ -215,7 +216,7 @@ export class Retries {
   /** `offer` has brought the send's first promise. */
   notePromise(now: number, { first, dealings, patienceMs, isHedged }: Attempts, offer: Offer) {
     if (this.#health(offer.url).notePromise(now, offer, patienceMs)) this.#ranking.restore(offer.url);
-    if (offer.earnsRefund) this.#ranking.earn(now, REFUND);
+    if (offer.refund) this.#ranking.earn(now, offer.refund);
     const setback = dealings.get(first.url)?.setback;
     const isOutrun = offer.url !== first.url && (!setback || (setback.kind === "refusal" && setback.pauseMs !== null));
     const isSlow = isHedged ? this.#ranking.noteAnswer(now, first.url, now - first.at, isOutrun) : isOutrun;
@@ -225,6 +226,7 @@ export class Retries {
   noteSetback(now: number, attempts: Attempts, offer: Offer, setback: Setback) {
     if (setback.kind === "refusal") this.#health(offer.url).noteRefusal(now, offer);
     else this.leave(now, offer.url);
+    if (setback.kind === "refusal" && setback.pauseMs === null) this.#ranking.earn(now, offer.refund);
     const isBusy = setback.kind === "refusal" && setback.pauseMs !== null;
     if (offer.url !== attempts.latest.url || offer === attempts.latest) attempts.note(offer.url, 0, setback);
     if (offer !== attempts.latest) return;

@@ -30,7 +30,7 @@ async function play(
   const send = () => nodes.send({ timeoutMs, hedgeMs: 1000 }, { bytes, isHedged: true, attempt, reconnect: () => 0 });
   const { end, ms } = await run(Promise.all(many(count, (n) => after(n * gapMs).then(send))));
   assert.equal(end, "ok");
-  return { ms, offers };
+  return { ms, offers, nodes };
 }
 
 test("thousands of sends leave a silent gateway after a second", async (context) => {
@@ -43,6 +43,22 @@ test("thousands of sends leave a broken connection at once", async (context) => 
     place === 0 ? Promise.reject(new Error()) : after(30),
   );
   assert(ms <= 50, `${ms} ms`);
+});
+
+test("a thousand sends return within a few round trips of an outage", async (context) => {
+  const { ms } = await play(context, { gateways: 1 }, async () => {
+    const isDown = performance.now() < 10_000;
+    await after(200);
+    if (isDown) throw new Error();
+  });
+  assert(ms < 13_500, `${ms} ms`);
+});
+
+test("reads begin at the gateway that gave the last promise", async (context) => {
+  const { nodes, offers } = await play(context, { gateways: 3, count: 2, gapMs: 500 }, (place) =>
+    place < 2 && performance.now() > 400 ? never() : after(30),
+  );
+  assert.deepEqual([offers.at(-1)?.place, nodes.first], [2, "http://g2.invalid"]);
 });
 
 test("a stall of the whole chain is only probed", async (context) => {

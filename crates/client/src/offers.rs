@@ -145,9 +145,8 @@ impl Client {
     fn note_promise(&self, attempts: &Attempts, offer: Offer, level: Level) {
         let (mut retries, now) = self.retries();
         retries.note_promise(now, attempts, offer);
-        if retries.best(now) == offer.place {
-            self.use_place(offer.place);
-        }
+        // The wait for a higher level begins at a gateway that is known to answer, and to have the entry.
+        self.use_place(offer.place);
         if offer.needs_new_connection {
             self.node(offer.place).reconnect();
             self.pipeline(offer.place, level).reconnect();

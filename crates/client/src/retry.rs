@@ -33,6 +33,8 @@ const LONGEST_LOOK: Duration = Duration::from_millis(400);
 /// What a retry earns if it saves a transaction that no gateway held. So retries speed up while they work, as in slow start,
 /// and settle where one in five is refused.
 const REFUND: f64 = 1.25;
+/// What it earns if the send had met an outage and no overload. A gateway that is back has room, and the sends have little time left.
+const OUTAGE_REFUND: f64 = 8.0;
 /// After this many silent gateways a send tries any other, since neighbours in a list often fail together.
 const SILENT_NEIGHBOURS: u32 = 3;
 
@@ -44,7 +46,8 @@ pub struct Offer {
     pub needs_new_connection: bool,
     at: Duration,
     bytes: usize,
-    earns_refund: bool,
+    /// The setback that it follows, if it was paid for while no gateway held the transaction.
+    repairs: Option<Setback>,
 }
 
 /// Why an offer has ended with no promise. Each duration is the pause that the gateway asks for.
@@ -184,7 +187,7 @@ impl Retries {
         let delay = self.ranking.delay().filter(|_| is_hedged);
         // Only a hedged send goes back to a gateway that has failed, since it loses little if that is still silent.
         let place = delay.and(self.ranking.best(now)).unwrap_or_else(|| self.best(now));
-        let offer = Offer { place, needs_new_connection: false, at: now, bytes, earns_refund: false };
+        let offer = Offer { place, needs_new_connection: false, at: now, bytes, repairs: None };
         let attempts = Attempts {
             began: now,
             patience,
@@ -251,10 +254,10 @@ impl Retries {
         Some(Offer { place, needs_new_connection, at: now, ..attempts.latest })
     }
 
-    fn offer(&mut self, now: Duration, attempts: &Attempts, place: usize, earns_refund: bool) -> Offer {
+    fn offer(&mut self, now: Duration, attempts: &Attempts, place: usize, repairs: Option<Setback>) -> Offer {
         let gateway = &mut self.gateways[place];
         let needs_new_connection = gateway.probe(now) && gateway.is_silent();
-        Offer { place, needs_new_connection, at: now, bytes: attempts.latest.bytes, earns_refund }
+        Offer { place, needs_new_connection, at: now, bytes: attempts.latest.bytes, repairs }
     }
 
     /// To a gateway that has not had the transaction, if the last offer's trouble is its own gateway's.
@@ -273,7 +276,7 @@ impl Retries {
             Some(Setback::Fault(_)) | None if !self.is_sound(now, source) => proven()?,
             _ => return None,
         };
-        Some(self.offer(now, attempts, place, false))
+        Some(self.offer(now, attempts, place, None))
     }
 
     fn paid_move(&mut self, now: Duration, attempts: &Attempts) -> Option<Offer> {
@@ -283,7 +286,8 @@ impl Retries {
             return None;
         }
         let is_pausing = attempts.pause.is_some_and(|(_, end)| now < end);
-        let is_busy = matches!(attempts.dealing(attempts.latest.place)?.setback, Some(Setback::Busy(_)));
+        let setback = attempts.dealing(attempts.latest.place)?.setback;
+        let is_busy = matches!(setback, Some(Setback::Busy(_)));
         // One probe shows as much as many, and leaves the budget for the other gateways.
         let is_doubted = |gateway: &Health| {
             gateway.failed_at().is_some() || attempts.pause.is_none() && !gateway.has_passed_over(&attempts.latest)
@@ -300,7 +304,7 @@ impl Retries {
         let places = (first..count).chain(0..first).filter(may_have);
         let place = places.min_by_key(|place| (attempts.offers_to(*place), self.rank(now, *place)))?;
         if self.ranking.spend(now) {
-            return Some(self.offer(now, attempts, place, is_repair));
+            return Some(self.offer(now, attempts, place, setback.filter(|_| is_repair)));
         }
         if is_repair {
             self.reserved_until = now + 2 * LONGEST_LOOK;
@@ -318,9 +322,7 @@ impl Retries {
         if self.gateways[offer.place].note_promise(now, &offer, attempts.patience) {
             self.ranking.restore(offer.place);
         }
-        if offer.earns_refund {
-            self.ranking.earn(now, REFUND);
-        }
+        self.refund(now, offer);
         let first = attempts.dealings[0];
         let is_outrun = offer.place != first.place && matches!(first.setback, None | Some(Setback::Busy(_)));
         if attempts.is_hedged {
@@ -330,7 +332,19 @@ impl Retries {
         }
     }
 
+    /// For an offer that has got a promise or a verdict. Either shows that the gateway works again.
+    fn refund(&mut self, now: Duration, offer: Offer) {
+        match offer.repairs {
+            Some(Setback::Unreached(_) | Setback::Fault(_)) => self.ranking.earn(now, OUTAGE_REFUND),
+            Some(Setback::Busy(_) | Setback::Verdict) => self.ranking.earn(now, REFUND),
+            None => {}
+        }
+    }
+
     pub fn note_setback(&mut self, now: Duration, attempts: &mut Attempts, offer: Offer, setback: Setback) {
+        if setback == Setback::Verdict {
+            self.refund(now, offer);
+        }
         match setback {
             Setback::Unreached(_) | Setback::Fault(_) => self.leave(now, offer.place),
             Setback::Busy(_) | Setback::Verdict => self.gateways[offer.place].note_refusal(now, &offer),

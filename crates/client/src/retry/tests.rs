@@ -207,6 +207,26 @@ fn a_send_soon_notices_that_its_gateways_are_back() {
 }
 
 #[test]
+fn a_thousand_sends_return_within_a_few_round_trips_of_an_outage() {
+    let reply = |_, at| Some((at + 200 * MS, (at < 10 * SECOND).then_some(Setback::Fault(Some(250 * MS)))));
+    for gateways in [1, 3] {
+        let played = play(gateways, true, at_once(1_000), reply);
+        assert!(played.waits.len() == 1_000 && played.longest_wait() < 12_500 * MS, "{:?}", played.longest_wait());
+    }
+}
+
+#[test]
+fn sends_that_expired_in_an_outage_do_not_use_up_the_budget() {
+    let mut answered = 0;
+    let played = play(1, true, at_once(1_000), |_, at| {
+        answered += usize::from(at >= 10 * SECOND);
+        let setback = if answered == 0 { Some(BUSY) } else { (answered % 4 != 0).then_some(Setback::Verdict) };
+        Some((at + 10 * MS, setback))
+    });
+    assert!(played.waits.len() == 250 && played.longest_wait() < 15 * SECOND, "{:?}", played.longest_wait());
+}
+
+#[test]
 fn few_retries_are_refused_by_a_gateway_that_takes_only_so_many() {
     let (mut free_at, mut refused) = (Duration::ZERO, 0);
     // It saves 500 a second, and refuses what would wait for over 100 ms.
