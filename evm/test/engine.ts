@@ -36,10 +36,11 @@ export class Engine {
 
   private constructor(private readonly dir: string) {}
 
-  static async start(): Promise<Engine> {
+  /** `changes` are to the genesis file. */
+  static async start(changes: object = {}): Promise<Engine> {
     const dir = mkdtempSync(join(tmpdir(), "tidewater-engine-"));
-    const genesis = join(dir, "genesis.json");
-    writeFileSync(genesis, execFileSync(ADAPTER, ["genesis", "--chain-id", "1337", funded(0).address]));
+    const genesis = execFileSync(ADAPTER, ["genesis", "--chain-id", "1337", funded(0).address]);
+    writeFileSync(join(dir, "genesis.json"), JSON.stringify({ ...JSON.parse(String(genesis)), ...changes }));
     const engine = new Engine(dir);
     await engine.launch();
     engine.proxy.keepAliveTimeout = 0;
@@ -58,15 +59,20 @@ export class Engine {
     return this.close();
   }
 
-  async open(): Promise<void> {
+  async open(rules = 7): Promise<void> {
     const [parent, timestamp] = [(await this.head()).hash, ++this.time];
-    const opening = { parent, timestamp, coinbase: zeroAddress, rules: 7, origin: ORIGIN, credits: [] };
+    const opening = { parent, timestamp, coinbase: zeroAddress, rules, origin: ORIGIN, credits: [] };
     this.id = await call(this.url, "tw_openBlock", opening);
   }
 
   async extend(...raws: Hex[]): Promise<void> {
     const offers = raws.map((raw) => ({ raw }));
     await call(this.url, "tw_extendBlock", this.id, offers);
+  }
+
+  /** Gives how many it has tried. */
+  async force(raws: Hex[]): Promise<number> {
+    return (await call<[unknown, number]>(this.url, "tw_forceIntoBlock", this.id, raws))[1];
   }
 
   async close(): Promise<Block> {

@@ -11,14 +11,38 @@ import { Devnet, until } from "@tidewater/testing";
 import { type Hex, hexToBytes, keccak256, parseGwei, type RpcTransactionReceipt as Receipt, toHex } from "viem";
 
 import { Copy, insist } from "./copy.js";
-import type { Block } from "./engine.js";
+import { type Block, Engine } from "./engine.js";
 import { LAB, PATIENCE_MS, Program, TIDEWATER } from "./programs.js";
-import { call, funded, payment, range } from "./wallet.js";
+import { call, funded, payment, range, unfunded } from "./wallet.js";
 
 const GAS = 15_000_000n;
 /** Burns all of a block's gas. */
 const FILLER = { to: null, data: "0xfe", gas: GAS, maxFeePerGas: parseGwei("1000") } as const;
 const [WAITS, IS_KEPT] = [0xea71n << 48n, 0xea72n << 48n];
+
+test("only gas that was used holds up forced transactions", async (t) => {
+  const engine = await Engine.start({ gasLimit: toHex(GAS) });
+  t.after(() => engine.stop());
+  const sign = (nonce: number, changes: object) => payment(funded(0), funded(0).address, nonce, changes);
+  const [greedy, half] = [{ gas: GAS }, { ...FILLER, gas: GAS / 2n }];
+  const junk = await payment(unfunded(), funded(0).address, 0, greedy);
+  /** Puts junk before each, and gives how many of all are not deferred. */
+  const block = async (...raws: Promise<Hex>[]) => {
+    await engine.open(8);
+    const tried = await engine.force((await Promise.all(raws)).flatMap((raw) => [junk, raw]));
+    await engine.close();
+    return tried;
+  };
+
+  assert.equal(await block(sign(0, greedy), sign(1, greedy), sign(2, half), sign(3, {}), sign(4, greedy)), 9);
+  assert.equal(await block(sign(4, greedy), sign(5, FILLER), sign(6, {})), 5);
+  assert.equal(await block(sign(6, {})), 2);
+  // It executes its last blocks again.
+  const { hash } = await engine.head();
+  await engine.restart();
+  assert.equal((await engine.head()).hash, hash);
+  assert.equal(await call(engine.url, "eth_getTransactionCount", funded(0).address, "latest"), "0x7");
+});
 
 test("blocks that others fill", async (t) => {
   const devnet = await Devnet.start(9);
@@ -66,8 +90,13 @@ test("blocks that others fill", async (t) => {
     await Promise.all(crowd.slice(1).map((raw) => save(raw, WAITS)));
     await Promise.all(crowd.slice(0, 1).map((raw) => save(raw, WAITS)));
     for (const raw of messages) await force(raw);
+    const blocks: Hex[] = [];
     for (const [place, raw] of forced.entries()) {
-      assert.equal((await runs(raw)).transactionIndex, "0x0");
+      const { blockNumber, transactionIndex } = await runs(raw);
+      // A filler shares its block only with a small one just before it.
+      const isShared = [1, 3].includes(place) && blocks.at(-1) === blockNumber;
+      assert.equal(Number(transactionIndex), Number(isShared));
+      blocks.push(blockNumber);
       if (place === 5) await restarted.adapter.stop().then(() => restarted.startAdapter());
       if (place === 10) await restarted.engine.stop().then(() => restarted.startEngine());
     }

@@ -17,6 +17,15 @@ The adapter keeps the messages of at most one final block for this, and reads ot
 | Put the number in the header | It changes the size of `extraData`, which the block's room counts |
 | Have adapters send a skipped message as an entry | The censor fills that block too |
 
-**Cost.** A message can be delayed by one block for each message before it. Under a gas limit of 33.5 million, that costs the censor only the messages' fees, and above it also half of each block's gas. A deferred transaction is not called pending, or a stranger could hold its nonce with it.
+**The first fix was incomplete**, as the tester "b2", a model, found before its release. It deferred on the gas that a message asked for, before any check. So 40 pairs of a transfer and unfunded junk held a transaction back for 40 empty blocks.
+Now a message is deferred only if half of the block is really used, and it passes on a copy of the state. In an emptier block it runs whatever it asks for. An engine that restarts executes its last blocks by the same rule.
 
-**Tests.** "forced transactions run first and in their order, through restarts and rewinds" in `evm/test/forced.test.ts`.
+| Option | Why not |
+| --- | --- |
+| Only check validity first | Under a gas limit of 2^24, valid transfers that ask for all the gas still take a block each, for 21,000 gas |
+| Try it, and defer it if the gas that it used does not fit | A contract can burn gas in the trial, which is free, and none in the next block |
+| Count a block that defers as full | The censor raises everybody's base fee for 21,000 gas a block |
+
+**Cost.** Each block of delay costs the censor half a block's gas. Under a gas limit of 2^25, a block can do up to one and a half times its limit of work, and a stock validator refuses a block where a transaction asked for more than was left. Its `gasUsed` stops at the limit. A deferred transaction is not called pending, or a stranger could hold its nonce with it.
+
+**Tests.** "forced transactions run first and in their order, through restarts and rewinds" and "only gas that was used holds up forced transactions" in `evm/test/forced.test.ts`.

@@ -125,29 +125,43 @@ impl Builder {
                 if offer.waits && transaction.nonce() > self.nonce(sender)? {
                     self.waiting.entry((sender, transaction.nonce())).or_default().push(transaction);
                 } else {
-                    self.run_with_those_due(transaction, blockchain)?;
+                    self.run_with_those_due(transaction, false, blockchain)?;
                 }
             }
         }
         Ok(self.preload(blockchain.store())?)
     }
 
-    /// Stops at the first that finds no room and could have it in another block. Gives how many it has tried.
+    /// Stops at the first that is valid and finds no room in a block that is half full. Gives how many it has tried.
+    ///
+    /// Asking for gas is free, so only gas that was used may hold up the queue. In a block under half full, a transaction runs
+    /// even if it asks for more than is left. No valid one does if the gas limit is at least twice Osaka's cap.
     pub fn force(&mut self, forced: Vec<Option<Transaction>>, blockchain: &Blockchain) -> Result<usize, ChainError> {
+        let recover = |transaction: Transaction| {
+            transaction.sender(&NativeCrypto).ok().map(|sender| MempoolTransaction::new(transaction, sender))
+        };
+        let forced: Vec<_> = forced.into_par_iter().map(|transaction| transaction.and_then(recover)).collect();
         let mut tried = 0;
         for transaction in forced {
             if let Some(transaction) = transaction {
-                if !self.has_room(&transaction) && transaction.gas_limit() <= self.block.payload.header.gas_limit {
+                let may_overrun = self.gas_used() < self.block.payload.header.gas_limit / 2;
+                if !self.has_room(&transaction, may_overrun) && self.is_valid(&transaction)? {
                     break;
                 }
-                if let Ok(sender) = transaction.sender(&NativeCrypto) {
-                    self.run_with_those_due(MempoolTransaction::new(transaction, sender), blockchain)?;
-                }
+                self.run_with_those_due(transaction, may_overrun, blockchain)?;
             }
             tried += 1;
         }
         self.preload(blockchain.store())?;
         Ok(tried)
+    }
+
+    /// Whether it would run now if there were room. It is tried on a copy of the block's state.
+    fn is_valid(&self, transaction: &MempoolTransaction) -> Result<bool, EvmError> {
+        match self.block.vm.clone().execute_tx(transaction, &self.block.payload.header, &mut 0, transaction.sender()) {
+            Err(EvmError::Transaction(_)) => Ok(false),
+            result => result.map(|_| true),
+        }
     }
 
     fn preload(&mut self, store: &Store) -> Result<(), StoreError> {
@@ -170,11 +184,18 @@ impl Builder {
     }
 
     /// A transaction can bring the turn of several accounts, through its authorizations. Those go by their addresses.
-    fn run_with_those_due(&mut self, first: MempoolTransaction, blockchain: &Blockchain) -> Result<(), ChainError> {
+    fn run_with_those_due(
+        &mut self,
+        first: MempoolTransaction,
+        mut may_overrun: bool,
+        blockchain: &Blockchain,
+    ) -> Result<(), ChainError> {
         let mut due = VecDeque::from([first]);
         while let Some(transaction) = due.pop_front() {
             let hash = transaction.hash(&NativeCrypto);
-            if !self.run_or_skip(transaction, blockchain)? {
+            if !(self.has_room(&transaction, mem::take(&mut may_overrun))
+                && self.run_or_skip(transaction, blockchain)?)
+            {
                 self.skipped.push(hash);
                 continue;
             }
@@ -193,16 +214,13 @@ impl Builder {
         self.block.payload_size + transaction.encode_canonical_len() as u64 + TRANSACTION_FRAMING
     }
 
-    fn has_room(&self, transaction: &Transaction) -> bool {
-        transaction.gas_limit() <= self.block.remaining_gas
+    fn has_room(&self, transaction: &Transaction, may_overrun: bool) -> bool {
+        (may_overrun || transaction.gas_limit() <= self.block.remaining_gas)
             && self.size_with(transaction) + BLOCK_FRAMING <= MAX_RLP_BLOCK_SIZE
     }
 
     /// Whether it ran. A failure that another engine might not have, such as the disk's, must fail the block and skip nothing.
     fn run_or_skip(&mut self, tx: MempoolTransaction, blockchain: &Blockchain) -> Result<bool, ChainError> {
-        if !self.has_room(&tx) {
-            return Ok(false);
-        }
         let (size, block) = (self.size_with(&tx), &mut self.block);
         let tip = tx.effective_gas_tip(block.payload.header.base_fee_per_gas).unwrap_or_default();
         match blockchain.apply_tx_to_payload(HeadTransaction { tx, tip }, block) {

@@ -12,11 +12,7 @@ use ethrex_crypto::NativeCrypto;
 use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store, api::tables::MISC_VALUES};
 use tidewater_evm::withdrawals;
 
-use crate::{
-    build::{Builder, Offer},
-    notes,
-    secret::remove_if_empty,
-};
+use crate::{build::Builder, notes, secret::remove_if_empty};
 
 /// The code that takes withdrawals. It must know how much ether no deposit has paid for.
 pub fn withdrawal_contract(genesis: &Genesis) -> Code {
@@ -73,8 +69,8 @@ async fn regenerate_state(store: &Store, blockchain: &Blockchain, contract: &Cod
             (notes::rules_of(header.hash(), store)?, header.parent_beacon_block_root.unwrap_or_default());
         let mut builder =
             Builder::open(header.clone(), body.withdrawals.unwrap_or_default(), rules, contract, blockchain)?;
-        let offer = |transaction| Offer { transaction, sender: None, waits: false };
-        builder.offer(body.transactions.into_iter().map(offer).collect(), blockchain)?;
+        // A forced transaction may have overrun the block's gas. The others had room, so forcing them changes nothing.
+        builder.force(body.transactions.into_iter().map(Some).collect(), blockchain)?;
         let again = builder.close(header.extra_data.clone(), root, blockchain)?;
         ensure!(again.hash() == header.hash(), "block {number} comes out otherwise; delete it to execute the log anew");
     }

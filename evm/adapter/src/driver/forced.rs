@@ -1,7 +1,8 @@
 //! Transactions that are forced in through the ledger's queue. All adapters must agree on this, so a change to it is a fork.
 //!
-//! They run before all else, in the queue's order. The first that finds no room is deferred to the next block, and so are all
-//! behind it, since they may follow its nonce. So a block hands on only one message's number, and the log has the rest.
+//! They run before all else, in the queue's order. Once a block is half full, the first valid one that finds no room is deferred
+//! to the next block, and so are all behind it, since they may follow its nonce. So a block hands on only one message's number,
+//! and the log has the rest.
 
 use alloy_primitives::Bytes;
 use anyhow::{Context, Result};
