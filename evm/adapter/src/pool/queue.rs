@@ -27,6 +27,15 @@ fn place_after(held: &Held, last: (bool, u64)) -> Option<(bool, u64)> {
     held.places.iter().filter(counts).map(Place::order).filter(|order| *order >= last).min()
 }
 
+pub fn check_funds(cost: U256, free: U256) -> Result<(), RpcError> {
+    if cost > free {
+        return Err(RpcError::refused(format_args!(
+            "insufficient funds for gas * price + value: have {free}, want {cost}"
+        )));
+    }
+    Ok(())
+}
+
 impl Backlog {
     /// An account's transactions that could run after `head`. No other holds a nonce or a cost, since anyone can put a copy of
     /// it into the log for free, again and again.
@@ -79,9 +88,8 @@ impl Backlog {
             return Err(RpcError::nonce_too_low(next, nonce));
         }
         self.check_free(signed, state, head)?;
-        if cost > free {
-            Err(RpcError::refused(format_args!("insufficient funds for gas * price + value: have {free}, want {cost}")))
-        } else if nonce - state.nonce >= MAX_AHEAD {
+        check_funds(cost, free)?;
+        if nonce - state.nonce >= MAX_AHEAD {
             Err(RpcError::overloaded(format_args!("nonce too high: only {MAX_AHEAD} of an account can be pending")))
         } else {
             Ok(if nonce == next { Verdict::Next } else { Verdict::Early { next } })

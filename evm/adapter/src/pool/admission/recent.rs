@@ -11,7 +11,7 @@ use crate::{
     error::RpcError,
     pool::{
         backlog::{Backlog, Held},
-        queue::Verdict,
+        queue::{Verdict, check_funds},
         states::State,
     },
     transaction::Signed,
@@ -47,9 +47,13 @@ struct Seen {
 }
 
 impl Seen {
-    /// Once the backlog has it, that decides what it holds.
+    fn is_set_aside(&self, now: Instant) -> bool {
+        now < self.set_aside_until
+    }
+
+    /// Once the backlog has it, that decides what it holds against a transaction whose turn has come.
     fn is_on_its_way(&self, backlog: &Backlog, now: Instant) -> bool {
-        now < self.set_aside_until && !backlog.get(&self.hash).is_some_and(Held::is_in_log)
+        self.is_set_aside(now) && !backlog.get(&self.hash).is_some_and(Held::is_in_log)
     }
 }
 
@@ -69,23 +73,26 @@ impl Recent {
         self.newer.get(&(from, nonce)).or_else(|| self.older.get(&(from, nonce))).copied()
     }
 
-    /// The cost of an account's transactions that are on their way, from nonce `first` up to `end`.
-    fn set_aside(&self, from: Address, first: u64, end: u64, backlog: &Backlog) -> U256 {
-        let (nonces, now) = ((from, first)..(from, end.max(first)), Instant::now());
+    /// The cost of an account's transactions that count, from nonce `first` up to `end`.
+    fn cost(&self, from: Address, first: u64, end: u64, counts: impl Fn(&Seen) -> bool) -> U256 {
+        let nonces = (from, first)..(from, end.max(first));
         let all = self.newer.range(nonces.clone()).chain(self.older.range(nonces)).map(|(_, seen)| seen);
-        all.filter(|seen| seen.is_on_its_way(backlog, now)).fold(U256::ZERO, |sum, seen| sum.saturating_add(seen.cost))
+        all.filter(|seen| counts(seen)).fold(U256::ZERO, |sum, seen| sum.saturating_add(seen.cost))
     }
 
-    pub(super) fn judge(
+    pub(in crate::pool) fn judge(
         &mut self,
         signed: &Signed,
         state: &State,
         head: &Block,
         backlog: &Backlog,
     ) -> Result<Admitted, RpcError> {
-        let (from, nonce) = (signed.from, signed.claim.nonce);
-        let earlier = self.set_aside(from, state.nonce, nonce, backlog);
-        let has_no_gap = match backlog.judge(signed, state, head, earlier)? {
+        let (from, nonce, now) = (signed.from, signed.claim.nonce, Instant::now());
+        let (is_set_aside, is_on_its_way) =
+            (|seen: &Seen| seen.is_set_aside(now), |seen: &Seen| seen.is_on_its_way(backlog, now));
+        let earlier = self.cost(from, state.nonce, nonce, is_on_its_way);
+        let verdict = backlog.judge(signed, state, head, earlier)?;
+        let has_no_gap = match verdict {
             Verdict::Next => true,
             // An early nonce may wait for others that are on their way, but once is enough.
             Verdict::Early { .. } if backlog.get(&signed.hash).is_some_and(Held::is_in_log) => {
@@ -95,11 +102,24 @@ impl Recent {
             Verdict::Early { next } if nonce - next > MAX_GAP => return Err(RpcError::nonce_gap(next, nonce)),
             // Behind a gap it must leave the later nonces their cost too, or a run could spend one balance from its far end.
             Verdict::Early { .. } => {
-                let later = self.set_aside(from, nonce + 1, u64::MAX, backlog);
+                let later = self.cost(from, nonce + 1, u64::MAX, is_on_its_way);
                 backlog.judge(signed, state, head, earlier.saturating_add(later)).map(|_| false)?
             }
         };
-        let is_rival = |seen: &Seen| seen.hash != signed.hash && seen.is_on_its_way(backlog, Instant::now());
+        // An early nonce may never pay, and the engine skips one within milliseconds. So that frees nothing for another one.
+        let is_early = verdict != Verdict::Next;
+        if is_early {
+            let end = if has_no_gap { nonce } else { u64::MAX };
+            let taken = self.cost(from, state.nonce, nonce, is_set_aside).saturating_add(self.cost(
+                from,
+                nonce + 1,
+                end,
+                is_set_aside,
+            ));
+            check_funds(signed.claim.cost, state.balance.saturating_sub(taken))?;
+        }
+        let is_rival =
+            |seen: &Seen| seen.hash != signed.hash && if is_early { is_set_aside(seen) } else { is_on_its_way(seen) };
         match self.get(from, nonce).filter(is_rival) {
             Some(rival) if !outbids(signed.claim.tip, rival.tip) || rival.replacements >= MAX_REPLACEMENTS => Err(
                 RpcError::refused(format_args!("replacement transaction underpriced: nonce {nonce} was just admitted")),
@@ -116,9 +136,7 @@ impl Recent {
         let best = rivals.chain(last.map(|seen| seen.tip)).max();
         let (replacements, set_aside_until) = match last {
             Some(same) if same.hash == signed.hash => (same.replacements, same.set_aside_until),
-            Some(rival) if rival.is_on_its_way(backlog, now) => {
-                (rival.replacements.saturating_add(1), now + MEMORY_TIME)
-            }
+            Some(rival) if rival.is_set_aside(now) => (rival.replacements.saturating_add(1), now + MEMORY_TIME),
             _ => (0, now + MEMORY_TIME),
         };
         let (hash, cost, highest) = (signed.hash, signed.claim.cost, best.unwrap_or(0).max(tip));

@@ -5,7 +5,7 @@ use tidewater_rules::SecretKey;
 use super::*;
 use crate::{
     carry::{WAITING_RULES, waiting_nonce},
-    pool::queue::Verdict,
+    pool::{admission::Recent, queue::Verdict},
     transaction::Claim,
 };
 
@@ -344,6 +344,25 @@ fn copies_of_what_the_engine_has_skipped_hold_no_nonce() {
     log.backlog.get_mut(&signed(0, 0).hash).unwrap().was_skipped = true;
     log.add(&signed(0, 0), MARKS[2]);
     assert_eq!((log.unused(0), log.is_free_for(0, 1)), (0, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn admission_frees_nothing_for_an_early_nonce_when_the_engine_skips_another() {
+    for mark in [MARKS[0], MARKS[2]] {
+        let (mut log, mut recent) = (Log::default(), Recent::default());
+        let mut passes = |(nonce, variant)| {
+            let signed = signed(nonce, variant);
+            let passes = recent.judge(&signed, &state(0, 20), &head(FEE_CAP), &log.backlog).is_ok();
+            if passes {
+                log.add(&signed, mark);
+                log.backlog.get_mut(&signed.hash).unwrap().was_skipped = true;
+            }
+            passes
+        };
+        // The balance pays for two. A nonce whose turn has come pays for itself.
+        let tries = [(2, 0), (2, 1), (3, 0), (4, 0), (1, 0), (0, 0), (0, 1)];
+        assert_eq!(tries.map(&mut passes), [true, false, true, false, false, true, true]);
+    }
 }
 
 #[test]
