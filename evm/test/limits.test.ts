@@ -1,6 +1,8 @@
 /** No caller gets the engine's time or the adapter's memory without a bound. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type IncomingMessage, request } from "node:http";
 import { test } from "node:test";
 
 import { Devnet, until } from "@tidewater/testing";
@@ -65,6 +67,20 @@ test("an adapter's limits", async (t) => {
     const answers = await post<Answer[]>(copy.url, batchOf(100, "eth_call", { data: "0x620f42405ffd" }));
     assert(answers.some(({ error }) => error?.message.includes("response too large")));
     assert(JSON.stringify(answers).length < 100e6);
+  });
+
+  await t.test("answers that nobody reads cost only their callers", async () => {
+    // Each call reverts with 3 MB, and each answer has 24 MB.
+    const body = batchOf(4, "eth_call", { data: "0x622dc6c05ffd", gas: toHex(30e6) });
+    const unread: IncomingMessage[] = [];
+    while (unread.length < 16) {
+      const sent = request(copy.url, { method: "POST", agent: false }).end(body);
+      unread.push(...((await once(sent, "response")) as [IncomingMessage]));
+    }
+    await call(copy.url, "eth_estimateGas", { to: funded(0).address });
+    const isWhole = async (answer: IncomingMessage) => (await answer.toArray().catch(() => undefined)) !== undefined;
+    const whole = await Promise.all(unread.map(isWhole));
+    assert.deepEqual([whole.at(0), whole.at(-1)], [false, true]);
   });
 
   await t.test("one socket has only a share of the subscriptions", async () => {

@@ -4,6 +4,7 @@
 
 mod polls;
 mod turns;
+mod unwritten;
 
 use std::time::Duration;
 
@@ -13,11 +14,11 @@ use serde_json::{Value, json, value::RawValue};
 use tidewater_rules::SLOT_MS;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-pub use self::turns::{Caller, Unwritten};
 use self::{
     polls::LeftPolls,
     turns::{Turn, Turns},
 };
+pub use self::{turns::Caller, unwritten::Unwritten};
 use crate::{
     batched::Batched,
     block::Block,

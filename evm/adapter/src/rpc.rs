@@ -1,5 +1,6 @@
 //! JSON-RPC over HTTP and WebSocket, for wallets, and admission for gateways.
 
+mod body;
 mod methods;
 mod notices;
 mod preconfirmation;
@@ -12,7 +13,10 @@ use axum::{
     Json, Router,
     body::Bytes,
     extract::{DefaultBodyLimit, Path, State, WebSocketUpgrade},
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{
+        StatusCode,
+        header::{CONTENT_LENGTH, CONTENT_TYPE},
+    },
     response::{IntoResponse, Response},
     routing,
 };
@@ -88,6 +92,12 @@ enum Answers {
     Batch(Vec<Answer>),
 }
 
+impl Answers {
+    fn refusal(error: RpcError) -> Answers {
+        Answers::One(Answer::new(Raw::default(), Err(error)))
+    }
+}
+
 impl Answer {
     fn new(id: Raw, result: Result<Raw, RpcError>) -> Answer {
         let (result, error) = result.map_or_else(|error| (None, Some(error)), |result| (Some(result), None));
@@ -101,14 +111,9 @@ struct Text(String, Unwritten);
 impl Text {
     fn of(answers: Answers, caller: &Caller) -> Text {
         let text = serde_json::to_string(&answers).expect("all keys are strings");
-        let room = caller.hold(text.len());
+        drop(answers);
+        let room = caller.answers.hold(text.len());
         Text(text, room)
-    }
-}
-
-impl AsRef<[u8]> for Text {
-    fn as_ref(&self) -> &[u8] {
-        self.0.as_bytes()
     }
 }
 
@@ -161,8 +166,10 @@ async fn admit(State(server): State<Server>, body: Bytes) -> Result<Json<Value>,
 
 async fn serve(State(server): State<Server>, body: Bytes) -> impl IntoResponse {
     let caller = server.methods.reader.caller();
-    let text = Text::of(server.answer(body, caller.clone()).await, &caller);
-    ([(CONTENT_TYPE, "application/json")], Bytes::from_owner(text))
+    let answers = caller.answers.unless_dropped(server.answer(body, caller.clone())).await;
+    let answers = answers.unwrap_or_else(|| Answers::refusal(RpcError::overloaded("too many answers are under way")));
+    let text = Text::of(answers, &caller);
+    ([(CONTENT_TYPE, "application/json")], [(CONTENT_LENGTH, text.0.len())], body::of(text, caller))
 }
 
 async fn upgrade(State(server): State<Server>, request: WebSocketUpgrade) -> Response {
@@ -186,16 +193,15 @@ fn pause_for(call: &str) -> Duration {
 
 impl Server {
     async fn answer(self, body: Bytes, caller: Caller) -> Answers {
-        let refuse = |error| Answers::One(Answer::new(Raw::default(), Err(error)));
         let request: &RawValue = match serde_json::from_slice(&body) {
             Ok(request) => request,
-            Err(why) => return refuse(RpcError::not_json(why)),
+            Err(why) => return Answers::refusal(RpcError::not_json(why)),
         };
         let Ok(calls) = serde_json::from_str::<Vec<&RawValue>>(request.get()) else {
             return Answers::One(self.start(request, false, &caller).await);
         };
         if !(1..=MAX_BATCH).contains(&calls.len()) {
-            return refuse(RpcError::invalid_request(format_args!("a batch has 1 to {MAX_BATCH} calls")));
+            return Answers::refusal(RpcError::invalid_request(format_args!("a batch has 1 to {MAX_BATCH} calls")));
         }
         let has_reads = calls.iter().any(|call| !call.get().contains("eth_sendRawTransaction"));
         let (started, mut answers) =
@@ -222,7 +228,8 @@ impl Server {
             let (began, pause, is_send) = (Instant::now(), pause_for(raw.get()), call.method.starts_with("eth_send"));
             let task = tokio::spawn(async move {
                 let result = caller.run(methods.call(&call.method, &params, holds_up_reads)).await;
-                let unwritten = caller.hold(result.as_ref().map_or_else(RpcError::bytes, |raw| raw.get().len()));
+                let unwritten =
+                    caller.answers.hold(result.as_ref().map_or_else(RpcError::bytes, |raw| raw.get().len()));
                 let labels = [methods::label(&call.method), if result.is_ok() { "result" } else { "error" }];
                 CALLS.with_label_values(&labels).observe(began.elapsed().as_secs_f64());
                 if let Some(left) = pause.checked_sub(began.elapsed()) {

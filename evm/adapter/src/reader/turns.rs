@@ -1,14 +1,8 @@
-//! Shares the engine, and the memory for its answers, among callers.
+//! Shares the engine among callers.
 //!
 //! Reads go in three lanes, so that slow ones hold up no quick one. A caller gets at most half of a lane's turns.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    thread::available_parallelism,
-};
+use std::{sync::Arc, thread::available_parallelism};
 
 use serde_json::Value;
 use tokio::{
@@ -16,15 +10,16 @@ use tokio::{
     time::timeout,
 };
 
-use super::PATIENCE;
+use super::{
+    PATIENCE,
+    unwritten::{Memory, Tenant},
+};
 use crate::error::RpcError;
 
 pub const QUICK_TURNS: usize = 16;
 const LARGE_TURNS: usize = 8;
-/// Beyond so many bytes of answers that are not yet written, no further read begins. Geth allows a batch the same.
+/// Beyond so many bytes of a caller's answers that are not yet written, none of its reads begins. Geth allows a batch the same.
 const CALLERS_BYTES: usize = 25_000_000;
-/// The same for all callers together. Quick reads go on up to twice that.
-const ALL_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Lane {
@@ -61,13 +56,12 @@ impl Lane {
 /// What all callers may use, or one of them.
 struct Allowance {
     lanes: [Arc<Semaphore>; 3],
-    unwritten: AtomicUsize,
 }
 
 impl Allowance {
     fn new(turns: [usize; 3]) -> Arc<Allowance> {
         let lanes = turns.map(|turns| Arc::new(Semaphore::new(turns)));
-        Arc::new(Allowance { lanes, unwritten: AtomicUsize::new(0) })
+        Arc::new(Allowance { lanes })
     }
 
     async fn turn(&self, lane: Lane) -> OwnedSemaphorePermit {
@@ -78,24 +72,19 @@ impl Allowance {
 pub struct Turns {
     all: Arc<Allowance>,
     sizes: [usize; 3],
+    memory: Arc<Memory>,
 }
 
 /// One request over HTTP, or one WebSocket.
 #[derive(Clone)]
 pub struct Caller {
     own: Arc<Allowance>,
-    all: Arc<Allowance>,
+    pub answers: Tenant,
 }
 
 /// To be kept until the engine has answered, even if nobody waits for that.
 pub struct Turn {
     _permits: (Option<OwnedSemaphorePermit>, OwnedSemaphorePermit),
-}
-
-/// To be kept until an answer is written.
-pub struct Unwritten {
-    caller: Caller,
-    bytes: usize,
 }
 
 tokio::task_local! {
@@ -106,13 +95,13 @@ tokio::task_local! {
 impl Default for Turns {
     fn default() -> Turns {
         let sizes = Lane::ALL.map(Lane::turns);
-        Turns { all: Allowance::new(sizes), sizes }
+        Turns { all: Allowance::new(sizes), sizes, memory: Arc::default() }
     }
 }
 
 impl Turns {
     pub fn caller(&self) -> Caller {
-        Caller { own: Allowance::new(self.sizes.map(|turns| turns / 2)), all: self.all.clone() }
+        Caller { own: Allowance::new(self.sizes.map(|turns| turns / 2)), answers: Tenant::of(&self.memory) }
     }
 
     pub async fn take(&self, method: &str, params: &Value) -> Result<Turn, RpcError> {
@@ -123,7 +112,7 @@ impl Turns {
         };
         let busy = |_| RpcError::overloaded("the engine has too many calls of this kind");
         let shared = timeout(PATIENCE, self.all.turn(lane)).await.map_err(busy)?;
-        caller.map_or(Ok(()), |caller| caller.check_room(lane))?;
+        caller.map_or(Ok(()), |caller| caller.check_room())?;
         Ok(Turn { _permits: (own, shared) })
     }
 }
@@ -134,29 +123,13 @@ impl Caller {
         CALLER.scope(self.clone(), work)
     }
 
-    pub fn hold(&self, bytes: usize) -> Unwritten {
-        [&self.own, &self.all].iter().for_each(|allowance| _ = allowance.unwritten.fetch_add(bytes, Relaxed));
-        Unwritten { caller: self.clone(), bytes }
-    }
-
-    fn check_room(&self, lane: Lane) -> Result<(), RpcError> {
-        let most = if lane == Lane::Quick { 2 * ALL_BYTES } else { ALL_BYTES };
-        if self.own.unwritten.load(Relaxed) > CALLERS_BYTES {
-            Err(RpcError::overloaded(format_args!(
+    fn check_room(&self) -> Result<(), RpcError> {
+        if self.answers.bytes() > CALLERS_BYTES {
+            return Err(RpcError::overloaded(format_args!(
                 "response too large: over {CALLERS_BYTES} bytes; ask for less at once"
-            )))
-        } else if self.all.unwritten.load(Relaxed) > most {
-            Err(RpcError::overloaded("too many answers are under way"))
-        } else {
-            Ok(())
+            )));
         }
-    }
-}
-
-impl Drop for Unwritten {
-    fn drop(&mut self) {
-        let Caller { own, all } = &self.caller;
-        [own, all].iter().for_each(|allowance| _ = allowance.unwritten.fetch_sub(self.bytes, Relaxed));
+        Ok(())
     }
 }
 
@@ -165,6 +138,7 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+    use crate::reader::unwritten::ALL_BYTES;
 
     fn take(turns: &Turns, caller: &Caller, method: &str) -> Option<Result<Turn, RpcError>> {
         caller.run(turns.take(method, &Value::Null)).now_or_never()
@@ -181,15 +155,15 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn no_read_begins_while_too_much_is_unwritten() {
+    async fn unwritten_answers_stop_only_their_callers_reads() {
         let turns = Turns::default();
         let (greedy, other) = (turns.caller(), turns.caller());
         let begins = |caller, method| take(&turns, caller, method).unwrap().is_ok();
         let all = || [begins(&greedy, "eth_chainId"), begins(&other, "eth_getLogs"), begins(&other, "eth_chainId")];
-        let first = greedy.hold(CALLERS_BYTES + 1);
+        let first = greedy.answers.hold(CALLERS_BYTES + 1);
         assert_eq!(all(), [false, true, true]);
-        let second = greedy.hold(ALL_BYTES);
-        assert_eq!(all(), [false, false, true]);
+        let second = greedy.answers.hold(ALL_BYTES);
+        assert_eq!(all(), [false, true, true]);
         drop((first, second));
         assert_eq!(all(), [true; 3]);
     }

@@ -23,7 +23,11 @@ use super::{
     methods::{param, reply},
     notices::{Dated, Notice},
 };
-use crate::{criteria::Criteria, error::RpcError, reader::PATIENCE};
+use crate::{
+    criteria::Criteria,
+    error::RpcError,
+    reader::{Caller, PATIENCE},
+};
 
 /// One socket's share of the room for subscriptions, which is about 500 of them.
 const SHARE_BYTES: usize = 2 << 20;
@@ -62,7 +66,8 @@ struct Socket {
 
 pub(super) async fn serve(server: Server, socket: WebSocket) {
     let (subscriptions, last_id, notices) = Default::default();
-    Socket { server, socket, subscriptions, last_id, notices }.run().await;
+    let caller = server.methods.reader.caller();
+    caller.answers.unless_dropped(Socket { server, socket, subscriptions, last_id, notices }.run(&caller)).await;
 }
 
 async fn next_notice(notices: &mut Option<Receiver<Dated>>) -> Result<Dated, RecvError> {
@@ -78,8 +83,8 @@ async fn send(socket: &mut WebSocket, messages: impl IntoIterator<Item = Message
 }
 
 impl Socket {
-    async fn run(&mut self) -> Option<()> {
-        let (mut calls, caller) = (FuturesUnordered::new(), self.server.methods.reader.caller());
+    async fn run(&mut self, caller: &Caller) -> Option<()> {
+        let mut calls = FuturesUnordered::new();
         loop {
             let [heads, logs] = &mut self.notices;
             let notice = async {
@@ -116,7 +121,7 @@ impl Socket {
                     continue;
                 }
             };
-            let Text(text, _unwritten) = Text::of(answers, &caller);
+            let Text(text, _unwritten) = Text::of(answers, caller);
             send(&mut self.socket, [Message::text(text)]).await?;
         }
         let reason = "notices would be lost; subscribe again".into();
