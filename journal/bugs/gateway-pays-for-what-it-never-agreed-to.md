@@ -40,6 +40,8 @@ The margin can be a little below what is in flight, which bars a gateway only un
 - A transaction that is sent to two gateways can be billed to both (J19). The log does not say whose copy it holds.
 - While a replaced key and its successor both serve strangers, each counts on the whole of their one allowance.
 - A restart forgets up to a block of its charges, and a rise of the price is not foreseen.
+- The file `funds` is written in the background, as before. A founder that is killed before its first write, and starts without the ledger, goes by the genesis.
+  That is the likely cause of one failure in three runs of `restarted-gateway-forgets-that-it-has-no-money`: 0.6.0 fails in the same way when the file is removed.
 
 **Cost.** After a restart on a busy chain, strangers start with an empty allowance. While nothing becomes final, they get one burst in all.
 A transaction costs a few additions and one byte. A fragment with own entries costs one entry in a map. A gateway with users syncs one more small file in each block.

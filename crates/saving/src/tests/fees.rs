@@ -129,6 +129,7 @@ fn what_is_refused_after_a_wait_gives_its_bytes_back() {
             rig.admit(Vec::new());
             let answer = rig.base.ctx.outputs().pop();
             assert!(matches!(answer, Some(Output::Refused { refusal: Refusal::PredecessorMissing, .. })), "{answer:?}");
+            assert_eq!(rig.base.ctx.saving.budget.unsaved_bytes(), 0);
         }
     }
 }
