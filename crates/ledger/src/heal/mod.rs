@@ -32,6 +32,7 @@ use crate::{
     peer::{Message, is_refusal},
     raft::replay::Mismatch,
     replica::Shared,
+    underway::Underway,
 };
 
 const PARALLEL_FETCHES: usize = 8;
@@ -39,12 +40,20 @@ const RETRY: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 /// How long an accepted piece may still be on its way from the leader.
 const DELIVERY_TIME: Duration = Duration::from_secs(1);
+/// A batch can span the whole schedule, after an outage. Older pieces are fetched without a word to the leader.
+const RECENT_SLOTS: u64 = 256;
 /// The patrol's time for each file, and how many it looks for at once.
 const PATROL_PACE: Duration = Duration::from_millis(10);
 const PATROL_FILES: u32 = 50;
 /// How often a replica that lacks much looks for an archive to go on from.
 const SKIP_EVERY: Duration = Duration::from_secs(5);
 pub const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3_600);
+/// How the error begins for a file that a replica may have, and fails to read. Other replicas get only its text.
+const UNREADABLE: &str = "a replica's disk fails to read";
+
+fn is_unreadable(error: &io::Error) -> bool {
+    error.to_string().starts_with(UNREADABLE)
+}
 
 pub struct Healing {
     pub census: Mutex<Census>,
@@ -52,15 +61,32 @@ pub struct Healing {
     /// The replica that gave the last file.
     source: AtomicUsize,
     fetches: Semaphore,
+    /// The files that it is about to fetch, or is fetching.
+    mending: Underway<Key>,
+    /// The scrub has yet to read the blocks up to this one for the first time since the start.
+    unchecked: AtomicU64,
     /// A file could not be read, so the census may have work.
     has_missed: Notify,
 }
 
 impl Healing {
-    pub fn new(floor: Extent) -> Healing {
+    pub fn new(floor: Extent, found_height: u64) -> Healing {
         let (fetches, mut census) = (Semaphore::new(PARALLEL_FETCHES), Census::default());
         census.raise_floor(floor);
-        Healing { census: Mutex::new(census), healed: 0.into(), source: 0.into(), fetches, has_missed: Notify::new() }
+        let (healed, source, mending, has_missed) = Default::default();
+        Healing {
+            census: Mutex::new(census),
+            healed,
+            source,
+            fetches,
+            mending,
+            unchecked: found_height.into(),
+            has_missed,
+        }
+    }
+
+    pub fn unchecked(&self) -> u64 {
+        self.unchecked.load(Relaxed)
     }
 
     pub fn whole(&self) -> u64 {
@@ -76,18 +102,26 @@ impl Shared {
     pub async fn ask_others(&self, key: Key, is_worth_asking: impl Fn(usize) -> bool) -> Result<Bytes, Miss> {
         let mut sources = Vec::from_iter(self.peers.others().filter(|replica| is_worth_asking(*replica)));
         sources.sort_by_key(|&replica| replica != self.healing.source.load(Relaxed));
-        let mut refusals = 0;
+        let (mut refusals, mut unreadable) = (0, None);
         for replica in sources {
             match self.peers.call(replica, &Message::Fetch(key), &[]).await {
                 Ok(((), bytes)) => {
                     self.healing.source.store(replica, Relaxed);
                     return Ok(bytes);
                 }
-                Err(error) => refusals += usize::from(is_refusal(&error)),
+                Err(error) => {
+                    refusals += usize::from(is_refusal(&error));
+                    unreadable = Some(error).filter(is_unreadable).or(unreadable);
+                }
             }
         }
-        let error = io::Error::other(format!("no replica in reach has {key:?}"));
-        Err(if refusals == self.peers.others().count() { Miss::lost(error) } else { Miss::unknown(error) })
+        let absence = match unreadable {
+            _ if refusals < self.peers.others().count() => Absence::Unknown,
+            Some(_) => Absence::Unreadable,
+            None => Absence::Lost,
+        };
+        let error = unreadable.unwrap_or_else(|| io::Error::other(format!("no replica in reach has {key:?}")));
+        Err(Miss { error, absence })
     }
 
     /// Fetches a file that should be here, and says how storing it went.
@@ -105,29 +139,35 @@ impl Shared {
     /// A file for another replica, which may have no archive or another.
     pub async fn file_for_peer(&self, key: Key) -> io::Result<Bytes> {
         match self.own_file(key).await {
-            None if self.history.floor().has(key) => archived(self, key).await,
-            bytes => Ok(bytes.ok_or(io::ErrorKind::NotFound)?),
+            Ok(Some(bytes)) => Ok(bytes),
+            own if self.history.floor().has(key) => archived(self, key).await.map_err(|next| own.err().unwrap_or(next)),
+            own => own.and(Err(io::ErrorKind::NotFound.into())),
         }
     }
 
-    /// A file that should exist, from here alone.
-    pub async fn own_file(&self, key: Key) -> Option<Bytes> {
-        let bytes = self.files.load(key).await;
-        if bytes.is_none() {
+    /// A file that should exist, from here alone. `None` if it is missing or damaged.
+    async fn own_file(&self, key: Key) -> io::Result<Option<Bytes>> {
+        let bytes = self.files.try_load(key).await;
+        if !matches!(bytes, Ok(Some(_))) {
             self.note_unreadable(key, self.files.doubts(key));
         }
-        bytes
+        bytes.map_err(|error| io::Error::other(format!("{UNREADABLE} {}: {error}", key.name())))
     }
 
     /// A file that should exist, from wherever it is.
     pub async fn file(&self, key: Key) -> io::Result<Bytes> {
-        match self.own_file(key).await {
-            Some(bytes) => Ok(bytes),
-            None if self.history.floor().has(key) => match archived(self, key).await {
-                Err(error) => self.ask_replicas(key).await.map_err(|_| error),
-                bytes => bytes,
-            },
-            None => Ok(self.fetch(key).await?.0),
+        let own = match self.own_file(key).await {
+            Ok(Some(bytes)) => return Ok(bytes),
+            _ if !self.history.floor().has(key) => return Ok(self.fetch(key).await?.0),
+            own => own.err(),
+        };
+        match archived(self, key).await {
+            // What the archives have lost is not called lost while a disk that fails may have the last copy.
+            Err(error) => self
+                .ask_replicas(key)
+                .await
+                .map_err(|miss| own.or(Some(miss.error).filter(is_unreadable)).unwrap_or(error)),
+            bytes => bytes,
         }
     }
 
@@ -144,9 +184,23 @@ impl Shared {
         .await
     }
 
+    /// The leader may still be sending a recent piece. Fetching it too would fill a thin line, and make the next piece late as well.
+    async fn let_leader_finish(&self, key: Key) {
+        let tip = self.views.state.borrow().inbox.tip().slot;
+        if let Key::Piece(id) = key
+            && tip.since(id.first.slot) < RECENT_SLOTS
+            && let Some(leader) = self.status().leader.map(|leader| leader as usize).filter(|leader| *leader != self.me)
+            && self.contacts.lock().heard(Instant::now().into_std()).contains(&(leader as u64))
+        {
+            self.peers.call::<()>(leader, &Message::AwaitPiece(id), &[]).await.ok();
+        }
+    }
+
     /// Gets every one of these files that it can.
     async fn mend(&self, keys: Vec<Key>) -> io::Result<()> {
         let mend = async |key| {
+            let _mending = self.healing.mending.claim(key).await;
+            self.let_leader_finish(key).await;
             let _turn = self.healing.fetches.acquire().await;
             match self.files.load(key).await {
                 Some(_) if !self.files.doubts(key) => Ok(Ok(())),
@@ -330,10 +384,12 @@ pub async fn scrub(shared: Arc<Shared>) {
             let keys = shared.own_files(height).await;
             skipped = skipped.or(keys.is_none().then_some(height));
             for key in keys.unwrap_or_default() {
-                let bytes = shared.own_file(key).await.map_or(0, |bytes| bytes.len());
+                let bytes = shared.own_file(key).await.ok().flatten().map_or(0, |bytes| bytes.len());
                 sleep(Duration::from_secs_f64(bytes as f64 / shared.settings.scrub_bytes_per_s as f64)).await;
             }
+            shared.healing.unchecked.fetch_min(skipped.unwrap_or(height - 1), Relaxed);
         }
+        shared.healing.unchecked.fetch_min(skipped.unwrap_or(0), Relaxed);
         let records_are_back = async {
             while skipped.is_none_or(|height| shared.healing.whole() < height) {
                 sleep(RETRY).await;
