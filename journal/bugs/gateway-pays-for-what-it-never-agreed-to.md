@@ -36,6 +36,8 @@ The margin can be a little below what is in flight, which bars a gateway only un
 ## What is left
 
 - A gateway has its broken promises ordered again even if its allowance is spent. That takes a lie or a sign-off.
+- A gateway that restarts within one slot counts that slot from zero, and only its highest total counts, so the leader pays for the smaller part. A second model billed leaders 1.95 MB in six restarts.
+  No fix was tried. The new process could take nothing until the next slot.
 - Under version 7, a leader still pays for what a leaver has in flight at its end.
 - A transaction that is sent to two gateways can be billed to both (J19). The log does not say whose copy it holds.
 - While a replaced key and its successor both serve strangers, each counts on the whole of their one allowance.
@@ -50,3 +52,11 @@ A transaction costs a few additions and one byte. A fragment with own entries co
 In a quarter of the campaigns' plans, some gateways serve only strangers, and their allowances must cover all of it.
 `sim::fees` has four runs from `strangers_get_the_whole_allowance_and_no_more` on. There are also `fees::tests::budget`, `what_is_refused_after_a_wait_gives_its_bytes_back`,
 `a_leaver_pays_for_what_it_signs_after_its_last_slot_before_it_gets_its_stake` and `a_gateway_that_restarts_remembers_what_it_has_yet_to_pay`.
+
+## What a second model found in the fix
+
+| Find | Fix | Test |
+| --- | --- | --- |
+| A restart in an outage of the ledger spent the balance again | Own totals were written only on a new block. They now go by time. | The test of `settle` above stops the ledger first. |
+| A vote for a higher allowance put a gateway in debt | Each bill has its own slot's terms, and new bytes go by the lowest allowance near. | `each_slot_is_billed_by_its_own_terms` |
+| A restart took strangers' free bytes off the balance | Inherited totals pass through the allowance. | `an_earlier_process_leaves_to_pay_only_what_the_allowance_does_not_cover` |

@@ -25,3 +25,9 @@ A transaction that still waits for the admission service is `unknown`, where it 
 **Tests.** In every simulated run, each gateway must hold what it has not answered, four times a second (`sim/src/tickets.rs`).
 In `saving`: `a_repeat_of_an_appeal_that_the_allowance_does_not_cover_is_answered_and_not_held`, `a_repeat_of_what_waits_in_line_is_not_refused` and `a_pile_of_repeats_loses_no_ticket`.
 In `api`, the six tests from `a_transaction_is_pending_only_while_the_gateway_holds_it` on. In `node`: `a_skip_ahead_ends_the_waits_of_the_clients`.
+
+## What a second model found in the fix
+
+- A gateway that started cut off, and a repeat that had expired, still waited for `settled`. Hearing no quorum now counts as a cut, and both kinds of repeat ask.
+- The first fix also told the API that a transaction in line is known. Its repeats then passed the admission service's refusal, and kept each other waiting until the expiry. That is taken back.
+  So the client's limits or the service can still refuse the repeat of a transaction that has not been forwarded, as the manual allows.

@@ -12,10 +12,9 @@ use std::{
 };
 
 use tidewater_client::wire::RpcError;
-use tidewater_protocol::URGENT_BYTES_PER_S;
 use tokio::{sync::Notify, time::sleep};
 
-use crate::quota::{Lease, Quota, Quotas, Rate, Resource};
+use crate::quota::{Lease, Quota, Quotas, Resource};
 
 /// A newcomer looks at no more connections than this, so that a flood of them costs little. The next looks further on.
 const MAX_CANDIDATES: usize = 256;
@@ -139,15 +138,15 @@ impl Connections {
 pub(crate) struct Connection {
     activity: Arc<Activity>,
     place: Option<(Arc<Mutex<Table>>, Key)>,
-    /// What it has brought to an overloaded gateway that [may be urgent](Connection::may_be_urgent).
-    unscreened: Rate,
+    /// Each of its calls of `tw_submit` holds a clone while it waits.
+    pub submitting: Arc<()>,
 }
 
 impl Connection {
     fn new(place: Option<(Arc<Mutex<Table>>, Key)>) -> Connection {
         let (active_us, displaced, is_spared, forwarded) = Default::default();
         let activity = Activity { opened_at: Instant::now(), active_us, displaced, is_spared, forwarded };
-        Connection { activity: Arc::new(activity), place, unscreened: Rate::new(Some(URGENT_BYTES_PER_S)) }
+        Connection { activity: Arc::new(activity), place, submitting: Arc::default() }
     }
 
     /// One that was not admitted. Its caller limits these.
@@ -158,15 +157,6 @@ impl Connection {
     /// Notes that it has carried something.
     pub fn touch(&self) {
         self.activity.active_us.store(self.activity.opened_at.elapsed().as_micros() as u64, Relaxed);
-    }
-
-    /// Whether an arrival of this size is within the room for urgent transactions, beside the connection's earlier ones.
-    pub fn may_be_urgent(&self, bytes: usize) -> bool {
-        let fits = bytes as u64 <= URGENT_BYTES_PER_S && self.unscreened.delay().is_none();
-        if fits {
-            self.unscreened.spend(bytes as u64);
-        }
-        fits
     }
 
     /// Keeps it open, or ends that, should its client be cut off for holding too much.

@@ -9,7 +9,7 @@ use crate::{Answers, Backend, answers::Reply};
 #[derive(Clone, Copy)]
 pub(crate) enum Novelty {
     New,
-    /// The node has saved it or holds it, or it has expired and may be in the log.
+    /// The node has saved or forwarded it, or it has expired and may be in the log.
     Repeat,
     /// An earlier process may have answered it as saved.
     Uncertain,

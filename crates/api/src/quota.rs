@@ -22,14 +22,13 @@ use tokio::{sync::Semaphore, time::Instant};
 
 pub(crate) use self::{
     lease::{Lease, Leased},
-    rate::Rate,
     table::Quotas,
     turns::Tier,
     usage::Resource,
 };
 use self::{
     pages::Unread,
-    rate::BURST,
+    rate::{BURST, Rate},
     turns::{Places, SharedReads, Turn},
     usage::{FURTHER_PAGES, HEAVY, LARGE, PRESSED, UNPRESSED, Usage, WHOLE},
 };

@@ -254,7 +254,8 @@ impl Stream {
                 Err(refusal) => refused.push((tag, if is_over { Refusal::Overloaded } else { refusal })),
             }
         });
-        refused.extend(server.screen(&self.peer, &mut tags, &mut parsed));
+        let has_waiting = || !self.state.lock().unwrap().pending.is_empty();
+        refused.extend(server.screen(&self.peer, has_waiting, &mut tags, &mut parsed));
         let untaken = refused.len() + over_limit.len();
         self.peer.quota.refusals.spend(untaken as u64);
         let pestering = untaken > 0 && self.peer.quota.refusals.delay().is_some();

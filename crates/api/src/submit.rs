@@ -1,9 +1,9 @@
 //! `tw_submit`, and the steps that it shares with the binary stream.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tidewater_client::wire::{At, Cause, RpcError, fits_a_claim};
-use tidewater_protocol::{Submission, Ticket, Vouch};
+use tidewater_protocol::{Submission, Ticket, URGENT_BYTES_PER_S, Vouch};
 use tidewater_rules::{Level, Promise, Refusal, Transaction};
 use tokio::{
     sync::mpsc,
@@ -96,6 +96,7 @@ impl Server {
     pub fn screen<T>(
         &self,
         peer: &Peer,
+        has_waiting: impl FnOnce() -> bool,
         owners: &mut Vec<T>,
         transactions: &mut Vec<Transaction>,
     ) -> Vec<(T, Refusal)> {
@@ -103,7 +104,7 @@ impl Server {
             return Vec::new();
         }
         // Only the admission service can tell whether one is urgent, and so has room where others have none.
-        let may_be_urgent = |bytes| bytes <= BRIEF_BYTES || peer.connection.may_be_urgent(bytes);
+        let may_be_urgent = |bytes| bytes <= BRIEF_BYTES || (bytes as u64 <= URGENT_BYTES_PER_S && !has_waiting());
         if self.admission.is_some() && may_be_urgent(size(transactions)) {
             return Vec::new();
         }
@@ -124,6 +125,7 @@ impl Server {
 /// Checks the submissions among `messages` together, and hands them to the node in order.
 pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
     let (server, mut started, mut transactions) = (&peer.server, Vec::new(), Vec::new());
+    let has_waiting = Arc::strong_count(&peer.connection.submitting) > 1;
     for request in messages.iter_mut().flat_map(|message| &mut message.requests) {
         let Work::Call(Call::Submit(submit)) = &request.work else { continue };
         let default_ms = if submit.wait == Level::Settled { 60_000 } else { 10_000 };
@@ -135,13 +137,19 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
                 let session = server.answers.open(Sink::Call(sender), level == Level::Signed);
                 let ticket = session.ticket(0);
                 transactions.push(transaction.clone());
-                request.work = Work::Waiting(Waiting { _session: session, replies, transaction, level, wait });
+                request.work = Work::Waiting(Waiting {
+                    _held: (session, peer.connection.submitting.clone()),
+                    replies,
+                    transaction,
+                    level,
+                    wait,
+                });
                 started.push((ticket, request));
             }
             Err(error) => request.work = Work::Failed(error),
         }
     }
-    for ((_, request), refusal) in server.screen(peer, &mut started, &mut transactions) {
+    for ((_, request), refusal) in server.screen(peer, || has_waiting, &mut started, &mut transactions) {
         request.work = Work::Failed(refusal.into());
     }
     let verdicts;
@@ -157,7 +165,7 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
 }
 
 pub(crate) struct Waiting {
-    _session: Session,
+    _held: (Session, Arc<()>),
     replies: mpsc::UnboundedReceiver<Reply>,
     transaction: Transaction,
     level: Level,
@@ -204,6 +212,11 @@ fn cut_off() -> RpcError {
 }
 
 impl Peer {
+    /// A repeat can come after the gateway has told those who waited of a cut.
+    fn expect_to_reach(&self, index: u64, level: Level) -> Result<(), RpcError> {
+        if self.lengths().at(level) <= index && self.backend.status().is_cut_off { Err(cut_off()) } else { Ok(()) }
+    }
+
     /// Goes from the protocol's reply to a promise of `level`.
     async fn promise_from(
         &self,
@@ -214,13 +227,13 @@ impl Peer {
         let id = transaction.id();
         let promise = match reply {
             Some(Reply::Placed(placement, offsets)) => placement.promise(id, offsets[0].1),
-            // The cut came before this call, and the log will not get that far.
-            Some(Reply::Found(_, index)) if self.lengths().at(level) <= index && self.backend.status().is_cut_off => {
-                return Err(cut_off());
+            Some(Reply::Found(_, index)) => {
+                self.expect_to_reach(index, level)?;
+                Box::pin(self.find_repeat(id, index)).await?
             }
-            Some(Reply::Found(_, index)) => Box::pin(self.find_repeat(id, index)).await?,
             Some(Reply::Refused(_, Refusal::Expired)) => {
-                Box::pin(self.find_expired(id, transaction.fields().last_slot())).await?
+                let found = Box::pin(self.find_expired(id, transaction.fields().last_slot())).await?;
+                self.expect_to_reach(found.index, level).map(|()| found)?
             }
             Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
             Some(Reply::NotAdmitted(_, reason)) => return Err(RpcError::not_admitted(&reason)),

@@ -68,6 +68,7 @@ impl SubAssign for Bytes {
 #[derive(Clone, Copy, Default)]
 struct Bill {
     slot: Slot,
+    fees: Option<Fees>,
     /// The times of the slot's first and last final fragments.
     start_ms: u64,
     end_ms: u64,
@@ -76,7 +77,8 @@ struct Bill {
 
 impl Bill {
     /// Takes its free bytes out of `allowance`. Those that this does not cover are paid for.
-    fn cover(&mut self, allowance: &mut Allowance, fees: &Fees) {
+    fn cover(&mut self, allowance: &mut Allowance) {
+        let Some(fees) = &self.fees else { return };
         let rest = allowance.cover(self.bytes.free, fees, self.start_ms, self.end_ms);
         self.bytes = Bytes { free: self.bytes.free - rest, paid: self.bytes.paid + rest };
     }
@@ -88,8 +90,9 @@ pub struct Budget<C> {
     pub sponsored_bytes_per_s: u64,
     sponsored: SharedBucket<C>,
     shares: Shares<C>,
-    /// The running slot, the gateway's id, and the fees of that slot or the next.
-    running: (Slot, Option<GatewayId>),
+    /// The running slot, the gateway's id and the last final slot.
+    running: (Slot, Option<GatewayId>, Slot),
+    /// Those with the lowest allowance among the slots in which what is not final may be billed.
     fees: Option<Fees>,
     /// The time at the end of the saved log, or 0 before it has seen that.
     log_ms: u64,
@@ -116,7 +119,7 @@ impl<C> Default for Budget<C> {
             sponsored_bytes_per_s: 0,
             sponsored: SharedBucket::default(),
             shares: Shares::default(),
-            running: (Slot::MAX, None),
+            running: (Slot::MAX, None, Slot::MAX),
             fees: None,
             log_ms: 0,
             inherits_until_ms: u64::MAX,
@@ -124,7 +127,7 @@ impl<C> Default for Budget<C> {
             is_founder: false,
             open: VecDeque::new(),
             allowance: Allowance::default(),
-            newest: Bill::default(),
+            newest: Bill { slot: Slot::MAX, ..Bill::default() },
             spendable_bytes: 0,
             set_aside: Bytes::default(),
             saved: BTreeMap::new(),
@@ -148,10 +151,10 @@ impl<C: Copy + Eq + Hash> Budget<C> {
         }
         // The log has no time before its first slot, which gets a whole allowance.
         self.log_ms = held.time_ms.max(Fees::FREE_BURST_MS);
-        if (running, me) != self.running && schedule.epoch(running).is_ok() {
-            self.running = (running, me);
-            // What it takes now may be ordered in the first slot with fees.
-            self.fees = fees_of(schedule, running).or_else(|| fees_of(schedule, running + 1));
+        if (running, me, root.slot) != self.running && schedule.epoch(running).is_ok() {
+            self.running = (running, me, root.slot);
+            let near = [root.slot, running, running + 1].into_iter().filter_map(|slot| fees_of(schedule, slot));
+            self.fees = near.min_by_key(|fees| fees.free_bytes_per_s);
             self.is_founder = schedule.genesis().gateways.iter().any(|founder| Some(founder.id) == me);
             self.reckon();
         }
@@ -168,8 +171,10 @@ impl<C: Copy + Eq + Hash> Budget<C> {
     }
 
     /// The log has saved a fragment with so many bytes of anybody's.
-    pub fn logged(&mut self, header: &Header, bytes: usize) {
-        if let Some(fees) = self.fees.filter(|_| header.time_ms <= self.inherits_until_ms) {
+    pub fn logged(&mut self, schedule: &Schedule, header: &Header, bytes: usize) {
+        if header.time_ms <= self.inherits_until_ms
+            && let Some(fees) = fees_of(schedule, header.slot)
+        {
             self.allowance.cover(bytes as u64, &fees, header.time_ms, header.time_ms);
         }
     }
@@ -214,12 +219,13 @@ impl<C: Copy + Eq + Hash> Budget<C> {
     }
 
     /// Bills what it has in these final fragments. What it has in those that they pass over has lost, and comes back.
-    pub fn finalize(&mut self, fragments: impl Iterator<Item = (FragmentId, u64)>) {
+    pub fn finalize(&mut self, schedule: &Schedule, fragments: impl Iterator<Item = (FragmentId, u64)>) {
         for (id, time_ms) in fragments {
             if id.position.slot != self.newest.slot {
-                let next = Bill { slot: id.position.slot, start_ms: time_ms, ..Bill::default() };
+                let slot = id.position.slot;
+                let next = Bill { slot, fees: fees_of(schedule, slot), start_ms: time_ms, ..Bill::default() };
                 let mut whole = std::mem::replace(&mut self.newest, next);
-                self.fees.inspect(|fees| whole.cover(&mut self.allowance, fees));
+                whole.cover(&mut self.allowance);
                 self.open.extend((whole.bytes.sum() > 0).then_some(whole));
             }
             self.newest.end_ms = time_ms;
@@ -236,7 +242,7 @@ impl<C: Copy + Eq + Hash> Budget<C> {
     fn free_bytes(&self, fees: &Fees) -> u64 {
         let (mut allowance, mut newest) = (self.allowance, self.newest);
         if newest.bytes.free > 0 {
-            newest.cover(&mut allowance, fees);
+            newest.cover(&mut allowance);
         }
         allowance.left(fees, self.log_ms, self.log_ms - ROUNDING_MS).saturating_sub(self.set_aside.free)
     }

@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Fees, GatewayId, Genesis, Member, Slot};
+use tidewater_rules::{Fees, GatewayId, Genesis, Member, Schedule, Slot};
 
-use crate::Total;
+use crate::{Allowance, Total, fees_of};
 
 /// An item of the ledger's state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -43,12 +43,17 @@ impl Funds {
         self.purse(gateway).map_or(0, |purse| purse.available)
     }
 
-    /// What is left once those of these totals are paid that the ledger has yet to charge.
-    pub fn less(mut self, totals: &[Total]) -> Funds {
-        for purse in &mut self.purses {
-            let open = totals.iter().filter(|total| total.gateway == purse.gateway && total.slot >= self.open_from);
-            let cost = open.map(|total| Fees::cost(total.bytes, self.price)).sum();
-            purse.available = purse.available.saturating_sub(cost);
+    /// What is left once those of these totals are paid that the ledger has yet to charge. They are one key's, in the order of
+    /// their slots. Its allowance is taken to have been spent when the first began.
+    pub fn less(mut self, totals: &[Total], schedule: &Schedule) -> Funds {
+        let start_ms = |slot| schedule.genesis().slot_start_ms(slot);
+        let mut allowance = Allowance { free_from_ms: totals.first().map_or(0, |first| start_ms(first.slot)) };
+        for &Total { gateway, slot, bytes, .. } in totals {
+            let cover = |fees| allowance.cover(bytes, &fees, start_ms(slot), start_ms(slot + 1));
+            let cost = Fees::cost(fees_of(schedule, slot).map_or(bytes, cover), self.price);
+            for purse in self.purses.iter_mut().filter(|purse| purse.gateway == gateway && slot >= self.open_from) {
+                purse.available = purse.available.saturating_sub(cost);
+            }
         }
         self
     }

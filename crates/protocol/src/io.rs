@@ -136,7 +136,7 @@ pub struct Status {
     pub busiest: Vec<GatewayId>,
     /// What keeps a takeover from succeeding. A slot that it names is the one to sign off if the missing gateways are gone.
     pub waiting_for: Option<String>,
-    /// What its last [`crate::Event::CutOff`] said still holds.
+    /// It hears no quorum, or what its last [`crate::Event::CutOff`] said still holds.
     pub is_cut_off: bool,
     /// After [`Input::Drain`]: it has no duty and no transaction left.
     pub safe_to_stop: bool,
@@ -158,7 +158,7 @@ pub trait Machine: Send {
     /// Refuses, by their places, those of one client's transactions that cannot be taken now whatever their signatures.
     /// The others must still be checked and submitted, and may be refused then.
     fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
-    /// For each, whether it waits here or the log decides it, so that submitting it adds nothing to the log.
+    /// For each, whether it is in flight or the log decides it, so that submitting it adds nothing to the log.
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool>;
     /// Whether this gateway has taken the transaction with this id and expiry, and still sees to it that it is saved.
     fn holds(&self, name: Predecessor) -> bool;

@@ -158,7 +158,7 @@ impl Saving {
                     self.outbox.logged(ctx, &fragments, &certificate);
                     for fragment in &fragments {
                         ctx.collector.saved(fragment);
-                        ctx.budget.logged(fragment.header(), fragment.entries().bytes().len());
+                        ctx.budget.logged(&ctx.signer.schedule, fragment.header(), fragment.entries().bytes().len());
                         let sizes = fragment.entries().iter().map(|(_, transaction)| transaction.bytes().len());
                         ctx.uplink.meet(ctx.now, fragment.size(), sizes);
                     }
@@ -173,7 +173,10 @@ impl Saving {
                     // Ahead of the checkpoint's record, after which no restart would find them.
                     ctx.outputs().splice(..0, arms.into_iter().map(Output::Arms).chain(dropped));
                     self.seen.finalize(&fragments);
-                    ctx.budget.finalize(fragments.iter().map(|fragment| (fragment.id(), fragment.header().time_ms)));
+                    ctx.budget.finalize(
+                        &ctx.signer.schedule,
+                        fragments.iter().map(|fragment| (fragment.id(), fragment.header().time_ms)),
+                    );
                     self.slots.forget_through(chain.root().position);
                     finalized = true;
                     lost.extend(losers);

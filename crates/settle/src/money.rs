@@ -17,6 +17,8 @@ pub struct Money {
     totals: Mutex<WaitingTotals>,
     /// Its own totals until they are charged, which the file has too.
     unbilled: Mutex<WaitingTotals>,
+    /// It has one of those that is not in the file.
+    signed: Notify,
     /// It has a total of another gateway's that is not in the file.
     collected: Notify,
     pub totals_file: File,
@@ -29,8 +31,8 @@ pub struct Money {
 impl Money {
     pub fn open(totals_file: File, funds_file: File) -> Money {
         let totals = Mutex::new(totals_file.read().unwrap_or_default());
-        let (unbilled, accounts) = Default::default();
-        Money { totals, unbilled, collected: Notify::new(), totals_file, funds_file, accounts }
+        let (unbilled, signed, accounts) = Default::default();
+        Money { totals, unbilled, signed, collected: Notify::new(), totals_file, funds_file, accounts }
     }
 
     /// A leader pays for the totals that it loses. Its own are with other leaders too, so they are written only once in a block.
@@ -48,11 +50,11 @@ impl Money {
         self.totals_file.put(&totals);
     }
 
-    /// Stores what it has signed for in the slots from `open_from` on, so that a restart does not spend that money again.
-    fn store_unbilled(&self, open_from: Slot) {
-        let had_any = self.unbilled.lock().iter().next().is_some();
-        self.unbilled.lock().forget_before(open_from);
-        if had_any {
+    /// So that a restart does not spend that money again, whether or not the ledger is in reach.
+    async fn store_unbilled(&self, block: Duration) {
+        loop {
+            self.signed.notified().await;
+            sleep(block).await;
             self.write_totals();
         }
     }
@@ -64,6 +66,7 @@ impl Settler {
         self.0.money.totals.lock().add(signed);
         if self.0.epochs.lock().schedule.key(signed.total.gateway) == Ok(self.0.config.key.public()) {
             self.0.money.unbilled.lock().add(signed);
+            self.0.money.signed.notify_one();
         } else {
             self.0.money.collected.notify_one();
         }
@@ -77,6 +80,14 @@ impl Settler {
 
 impl Tasks<'_> {
     pub async fn deal_in_money(&self) {
+        let block = Duration::from_millis(self.shared.client.genesis().block_ms);
+        tokio::select! {
+            () = self.deal_in_each_block() => {}
+            () = self.shared.money.store_unbilled(block) => {}
+        }
+    }
+
+    async fn deal_in_each_block(&self) {
         let (genesis, mut heads) = (self.shared.client.genesis(), self.shared.heads.subscribe());
         let at_genesis = || Funds::at_genesis(genesis).filter(|_| heads.borrow().is_none());
         let funds = self.shared.money.funds_file.read().or_else(at_genesis);
@@ -145,7 +156,7 @@ impl Tasks<'_> {
         let bridge = read(Query::BRIDGE, terms.attesters().is_some()).await?.bridge;
         if let Some(funds) = &fees.funds {
             self.shared.money.funds_file.put(funds);
-            self.shared.money.store_unbilled(funds.open_from);
+            self.shared.money.unbilled.lock().forget_before(funds.open_from);
         }
         self.tell_of(Page { bridge, ..fees }, inherited).await;
         Ok(())
@@ -155,7 +166,8 @@ impl Tasks<'_> {
         let funds = accounts.funds.clone();
         *self.shared.money.accounts.lock() = Arc::new(accounts);
         if let Some(funds) = funds {
-            self.send(Update::Funds(Arc::new(funds.less(inherited)))).await;
+            let funds = funds.less(inherited, &self.shared.schedule());
+            self.send(Update::Funds(Arc::new(funds))).await;
         }
     }
 }

@@ -271,12 +271,13 @@ async fn a_gateway_that_restarts_without_the_ledger_knows_that_it_has_no_money()
 async fn a_gateway_that_restarts_remembers_what_it_has_yet_to_pay() {
     use tidewater_inbox::{Covers, Total};
 
-    let cluster = Cluster::plan(1, 1, |genesis| genesis.charge_fees(100_000)).started().await;
+    let mut cluster = Cluster::plan(1, 1, |genesis| genesis.charge_fees(100_000)).started().await;
     let balance = |node: &Node| node.seen.lock().funds.as_ref().map(|funds| funds.of(0));
     let (first, dir) = (node(&cluster, 0, Settings::default()), folder(&cluster, 0));
-    until(|| balance(&first).is_some()).await;
+    until(|| dir.join("funds").exists()).await;
     let total =
         Total { gateway: 0, slot: Slot(1), covers: Covers::Fragment(tidewater_rules::Hash::ZERO), bytes: 1 << 40 };
+    cluster.stop(0).await;
     first.settler.keep_total(total.sign(first.settler.schedule().chain(), &key(0)));
     until(|| dir.join("totals").exists()).await;
     assert_eq!(balance(&first), Some(100_000));

@@ -18,7 +18,7 @@ pub(crate) struct Rate {
 }
 
 impl Rate {
-    pub fn new(per_s: Option<u64>) -> Rate {
+    pub(super) fn new(per_s: Option<u64>) -> Rate {
         Rate { per_s, made_at: Instant::now(), limiter: Mutex::default() }
     }
 

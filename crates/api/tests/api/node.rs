@@ -87,6 +87,9 @@ impl Backend for StandIn {
     fn submit(&self, submitted: Vec<Submission>) -> Result<(), Refusal> {
         let conduct = self.conduct.lock().unwrap();
         match *conduct {
+            Conduct::CutOff if submitted[0].transaction.fields().expiry() < self.world.tip().slot => {
+                self.answers.deliver(Output::Refused { ticket: submitted[0].ticket, refusal: Refusal::Expired })
+            }
             Conduct::Honest | Conduct::CutOff => self.order(submitted),
             Conduct::Ignoring => self.held.lock().unwrap().extend(submitted),
             Conduct::Refusing(Refusal::Overloaded) => return Err(Refusal::Overloaded),

@@ -419,7 +419,7 @@ async fn a_cut_ends_the_wait_of_a_saved_transaction_for_a_higher_level() {
 #[tokio::test]
 async fn a_repeat_that_comes_after_a_cut_waits_for_nothing() {
     let world = World::new();
-    let (node, sent) = (Node::start(&world).acting(Conduct::Ignoring), payment(&world, 1, Slot(30)));
+    let (node, sent) = (Node::start(&world).acting(Conduct::Ignoring), payment(&world, 1, Slot(2)));
     let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
     sender.push(7, sent.bytes());
     sender.flush().await.unwrap();
@@ -431,8 +431,11 @@ async fn a_repeat_that_comes_after_a_cut_waits_for_nothing() {
     node.set_conduct(Conduct::CutOff);
     assert_eq!(offer(&node.rpc(), &sent, 20_000).await.unwrap().index, 0);
     let submit = Submit { transaction: Hex(sent.bytes().clone()), wait: Level::Final, timeout_ms: Some(20_000) };
-    let answer = node.rpc().call::<Promise>("tw_submit", submit).await;
-    assert!(matches!(&answer, Err(Error::Rpc(error)) if error.message.contains("cut off")), "{answer:?}");
+    for slot in [Slot(2), Slot(3)] {
+        world.save_in(slot, &[]);
+        let answer = node.rpc().call::<Promise>("tw_submit", &submit).await;
+        assert!(matches!(&answer, Err(Error::Rpc(error)) if error.message.contains("cut off")), "{answer:?}");
+    }
 }
 
 #[tokio::test]

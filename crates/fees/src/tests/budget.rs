@@ -1,4 +1,4 @@
-use tidewater_rules::{Fees, FragmentId, Position};
+use tidewater_rules::{Epoch, Fees, FragmentId, Position};
 
 use super::*;
 use crate::{Budget, Bytes, Payer};
@@ -15,7 +15,9 @@ struct Books {
 
 impl Books {
     fn starting(me: Option<GatewayId>, entries: u64) -> Books {
-        let schedule = schedule();
+        let mut schedule = schedule();
+        let first = schedule.genesis().first_epoch();
+        schedule.insert(Epoch { number: 1, first_slot: first.end_slot, end_slot: first.end_slot + 1_000, ..first });
         let tip = Header { time_ms: NOW.micros() / 1_000, first_index: entries, ..Header::genesis(schedule.chain()) };
         let mut books = Books { schedule, me, budget: Budget::default(), tip };
         books.budget.follow_log(&books.schedule, me, SLOT, &tip, &tip);
@@ -31,7 +33,7 @@ impl Books {
         self.tip = Header { slot, sequence: self.tip.sequence + 1, time_ms: self.tip.time_ms + ms, ..self.tip };
         self.budget.follow_log(&self.schedule, self.me, slot, &self.tip, &self.tip);
         self.budget.saved(self.tip.id(), bytes);
-        self.budget.finalize([(self.tip.id(), self.tip.time_ms)].into_iter());
+        self.budget.finalize(&self.schedule, [(self.tip.id(), self.tip.time_ms)].into_iter());
     }
 
     /// What a client gets of 1,000 bytes in each millisecond, for a minute.
@@ -85,10 +87,10 @@ fn the_allowance_grows_with_the_log_and_starts_empty_behind_bytes_that_may_be_it
     let mut books = Books::starting(Some(1), 1);
     assert_eq!(books.budget.take(NOW + Span::from_ms(60_000), 0, 1, false), None, "the log stands still");
     books.grow(10_000, Slot(5), Bytes::default());
-    books.budget.logged(&books.tip, 100_000);
+    books.budget.logged(&books.schedule, &books.tip, 100_000);
     books.budget.begin_serving(books.tip.time_ms);
     books.grow(1, Slot(5), Bytes::default());
-    books.budget.logged(&books.tip, 100_000);
+    books.budget.logged(&books.schedule, &books.tip, 100_000);
     assert_eq!([64_000, 63_000].map(|bytes| books.take(0, bytes, false)), [None, Some(Payer::Allowance)]);
 }
 
@@ -102,4 +104,24 @@ fn bytes_stay_set_aside_until_they_are_final_or_have_lost() {
     assert_eq!(books.take(1, 130_000, false), None);
     books.grow(1, Slot(21), Bytes::default());
     assert!(books.take(1, 130_000, false).is_some() && books.budget.bills().next().is_none());
+}
+
+#[test]
+fn each_slot_is_billed_by_its_own_terms() {
+    let (mut books, mut raised) = (Books::starting(Some(1), 0), schedule().genesis().clone());
+    raised.money.as_mut().and_then(|money| money.fees.as_mut()).unwrap().free_bytes_per_s *= 8;
+    assert!(books.take(0, 190_000, false).is_some());
+    books.grow(0, SLOT, Bytes::of(Payer::Allowance, 190_000));
+    books.schedule = Schedule::new(raised);
+    books.grow(1_000, SLOT + 1, Bytes::default());
+    // A second and a half of the allowance is left.
+    assert_eq!([200_000, 170_000].map(|bytes| books.take(1, bytes, false)), [None, Some(Payer::Allowance)]);
+}
+
+#[test]
+fn an_earlier_process_leaves_to_pay_only_what_the_allowance_does_not_cover() {
+    let bytes = 2 * FREE_BYTES_PER_S + 1_000;
+    let totals =
+        [1, 2, 3].map(|slot| Total { gateway: 1, slot: Slot(slot), covers: Covers::Fragment(Hash::ZERO), bytes });
+    assert_eq!(Funds::clone(&funds(100_000, 1, Slot(2))).less(&totals, &schedule()).of(1), 98_000);
 }

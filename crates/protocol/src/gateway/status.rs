@@ -108,7 +108,7 @@ impl Gateway {
         let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.saving.pending();
-        status.is_cut_off = self.pacemaker.isolation.is_cut_off;
+        status.is_cut_off = self.pacemaker.isolation.is_cut_off || !self.hears_quorum;
         status.stand_in_ms = self.peers.stand_in_ms(ctx);
         status.gateways_alive = ctx.schedule.epoch(running).map_or(0, |epoch| self.voters_in(base, epoch));
         status.declining = self.peers.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();

@@ -172,11 +172,10 @@ impl Saving {
         refused
     }
 
-    /// Whether it waits here or the log decides it, so that submitting it adds nothing to the log.
+    /// Whether it is in flight or the log decides it, so that submitting it adds nothing to the log. One in line may yet be
+    /// refused, and its repeat must not pass for admitted.
     pub fn knows(&self, chain: &Chain, transaction: &Transaction) -> bool {
-        self.outbox.holds(&transaction.id())
-            || self.has_in_line(transaction.into())
-            || !matches!(self.judge_by_log(chain, transaction), Verdict::Take)
+        self.outbox.holds(&transaction.id()) || !matches!(self.judge_by_log(chain, transaction), Verdict::Take)
     }
 
     /// Why no new transaction is taken now.

@@ -329,7 +329,7 @@ fn a_repeat_of_what_waits_in_line_is_not_refused() {
     assert_eq!(rig.with(|saving, scope| saving.screen(scope, CLIENT, std::slice::from_ref(&b))), []);
     submit(&mut rig, &[&b]);
     assert!(matches!(rig.base.ctx.outputs().pop(), Some(Output::NoRoom { .. })));
-    assert!(rig.saving.knows(&rig.base.chain, &b) && rig.saving.holds((&b).into()));
+    assert!(!rig.saving.knows(&rig.base.chain, &b) && rig.saving.holds((&b).into()));
     rig.view.is_current = true;
     submit(&mut rig, &[&a]);
     assert_eq!(forwarded(&mut rig), [a, b]);
