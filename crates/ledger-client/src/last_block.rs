@@ -22,21 +22,35 @@ pub struct LastBlock {
     pub question: Question,
     pub gateway: PublicKey,
     pub block: Option<Arc<SignedBlock>>,
+    /// The height of the last block that reached it as news, or 0. An emptied gateway can have its block from the very replica
+    /// that asks, and then knows nothing of what came later.
+    pub followed: u64,
     signature: Signature,
 }
 
-fn digest(question: Question, block: Option<&SignedBlock>) -> Hash {
-    Hash::tagged("last block", &(question, block.map(|block| block.value.height)))
+fn digest(question: Question, block: Option<&SignedBlock>, followed: u64) -> Hash {
+    Hash::tagged("last block", &(question, block.map(|block| block.value.height), followed))
 }
 
 impl LastBlock {
-    pub fn sign(chain: &ChainId, key: &SecretKey, question: Question, block: Option<Arc<SignedBlock>>) -> LastBlock {
-        let signature = key.sign(Purpose::Ledger, chain, &digest(question, block.as_deref()).0);
-        LastBlock { question, gateway: key.public(), block, signature }
+    pub fn sign(
+        chain: &ChainId,
+        key: &SecretKey,
+        question: Question,
+        block: Option<Arc<SignedBlock>>,
+        followed: u64,
+    ) -> LastBlock {
+        let signature = key.sign(Purpose::Ledger, chain, &digest(question, block.as_deref(), followed).0);
+        LastBlock { question, gateway: key.public(), block, followed, signature }
     }
 
     pub fn is_signed(&self, chain: &ChainId) -> bool {
-        self.gateway.verify(Purpose::Ledger, chain, &digest(self.question, self.block.as_deref()).0, &self.signature)
+        self.gateway.verify(
+            Purpose::Ledger,
+            chain,
+            &digest(self.question, self.block.as_deref(), self.followed).0,
+            &self.signature,
+        )
     }
 }
 

@@ -72,7 +72,7 @@ pub enum Message {
         starter: usize,
         leader: usize,
     },
-    /// The [`Heights`](crate::raft::seen::Heights) of the blocks that it knows to exist elsewhere.
+    /// Its [`Evidence`](crate::raft::seen::Evidence) of blocks that exist elsewhere.
     Seen,
     /// Nothing, once it is not sending this piece to the caller.
     AwaitPiece(PieceId),
@@ -254,7 +254,7 @@ async fn answer(shared: &Shared, peer: PublicKey, message: Message, body: Bytes)
             reply(())
         }
         Message::Stand => Ok((reply(shared.standing())?.0, encode(&shared.peers.process).into())),
-        Message::Seen => reply(shared.seen.heights(shared.me)),
+        Message::Seen => reply(shared.seen.evidence(shared.me)),
         Message::Waive(id) if peer == shared.key.public() => reply(shared.waivers.ask(id).await?),
         Message::Waive(_) => Err(invalid("only a replica's own key can end its wait")),
         Message::Fence => reply(shared.fence().await?),

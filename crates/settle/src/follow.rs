@@ -83,7 +83,7 @@ impl Tasks<'_> {
         let block = head.block.value;
         let peers_are_heard = self.peers_were_faster(block.tip.position, progress);
         self.accept(block).await?;
-        self.shared.last.note(&head.block);
+        self.shared.last.note(&head.block, (self.shared.config.clock)());
         if progress.recorded_at.is_none_or(|at| at.elapsed() >= RECORD_EVERY) {
             self.shared.record(block);
             progress.recorded_at = Some(Instant::now());

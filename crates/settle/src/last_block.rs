@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tidewater_ledger_client::{LastBlock, Question};
@@ -16,10 +17,19 @@ use crate::{Tasks, file::File};
 
 /// How often a node shows its last block unasked, once the next is that much overdue.
 const SHOW_EVERY: Duration = Duration::from_secs(1);
+/// A block is news if it is no further than this from the node's clock as it comes.
+const NEWS_MS: u64 = 3_000;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Last {
+    block: Option<Arc<SignedBlock>>,
+    /// See [`LastBlock::followed`].
+    followed: u64,
+}
 
 pub struct Kept {
-    block: Mutex<Option<Arc<SignedBlock>>>,
-    /// When that came, if it was in this run.
+    last: Mutex<Last>,
+    /// When a block last came, if that was in this run.
     came_at: Mutex<Option<Instant>>,
     pub file: File,
     /// What each replica asked with its last answer to a clock report.
@@ -29,24 +39,30 @@ pub struct Kept {
 impl Kept {
     pub fn open(file: File, replicas: usize) -> Kept {
         let questions = (0..replicas).map(|_| watch::Sender::default()).collect();
-        Kept { block: Mutex::new(file.read()), came_at: Mutex::default(), file, questions }
+        Kept { last: Mutex::new(file.read().unwrap_or_default()), came_at: Mutex::default(), file, questions }
     }
 
-    pub fn block(&self) -> Option<Arc<SignedBlock>> {
-        self.block.lock().clone()
+    fn block(&self) -> Option<Arc<SignedBlock>> {
+        self.last.lock().block.clone()
     }
 
-    /// Takes a verified block that has just come.
-    pub fn note(&self, block: &Arc<SignedBlock>) {
+    /// Takes a verified block that the ledger has given as its latest, when the node's clock showed `wall_ms`.
+    pub fn note(&self, block: &Arc<SignedBlock>, wall_ms: u64) {
         *self.came_at.lock() = Some(Instant::now());
-        self.raise(block);
+        self.keep(block, block.value.time_ms.abs_diff(wall_ms) <= NEWS_MS);
     }
 
+    /// Takes a verified block from anywhere else.
     pub fn raise(&self, block: &Arc<SignedBlock>) {
-        let mut kept = self.block.lock();
-        if kept.as_ref().is_none_or(|kept| kept.value.height < block.value.height) {
-            self.file.put(block);
-            *kept = Some(block.clone());
+        self.keep(block, false);
+    }
+
+    fn keep(&self, block: &Arc<SignedBlock>, is_news: bool) {
+        let mut last = self.last.lock();
+        if last.block.as_ref().is_none_or(|kept| kept.value.height < block.value.height) {
+            *last =
+                Last { block: Some(block.clone()), followed: if is_news { block.value.height } else { last.followed } };
+            self.file.put(&*last);
         }
     }
 
@@ -75,7 +91,8 @@ impl Tasks<'_> {
         let (client, last) = (&self.shared.client, &self.shared.last);
         let (mut asked, mut answered) = (last.questions[replica].subscribe(), None);
         while let Ok(Some(question)) = asked.wait_for(|now| now.is_some() && *now != answered).await.map(|now| *now) {
-            let answer = LastBlock::sign(&client.genesis().chain(), &self.shared.config.key, question, last.block());
+            let Last { block, followed } = last.last.lock().clone();
+            let answer = LastBlock::sign(&client.genesis().chain(), &self.shared.config.key, question, block, followed);
             match client.answer_question(replica, answer).await {
                 Ok(()) => answered = Some(question),
                 Err(_) => _ = timeout(SHOW_EVERY, asked.changed()).await,

@@ -92,7 +92,7 @@ pub enum Key {
     Pruned,
     /// How far the files need no counting at a start.
     Counted,
-    /// The height of the last block that others have [shown](crate::raft::seen) the replica.
+    /// The last block that others have [shown](crate::raft::seen) the replica.
     Seen,
     /// The height of the last block that the replica has had, which outlives damage to that block's pack.
     Height,

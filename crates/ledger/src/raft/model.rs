@@ -41,6 +41,8 @@ enum Rule {
     IgnoreGateways,
     /// Without heeding the other replicas' files of blocks.
     IgnoreFiles,
+    /// By the heights of the blocks alone.
+    IgnoreHashes,
 }
 
 #[derive(Clone, Default)]

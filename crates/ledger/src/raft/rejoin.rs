@@ -28,7 +28,7 @@ use borsh::BorshDeserialize;
 use futures_util::future::join_all;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use tidewater_rules::Member;
+use tidewater_rules::{Hash, Member, Purpose, Schedule, Signature};
 use tokio::{sync::mpsc::Receiver, time::sleep};
 
 use super::{Entry, LogId, Vote, higher, image::Image, inquiry::Inquiry, waiver::Request};
@@ -129,20 +129,38 @@ impl Round {
     }
 }
 
+/// A log has no hash of a block, but only the signatures on it. This is one of them.
+struct LoggedBlock {
+    height: u64,
+    replica: u32,
+    signature: Signature,
+}
+
+impl LoggedBlock {
+    fn is(&self, hash: Hash, base: &Schedule) -> bool {
+        let signer = base.genesis().ledger.get(self.replica as usize);
+        signer.is_some_and(|signer| signer.key.verify(Purpose::Block, base.chain(), &hash.0, &self.signature))
+    }
+}
+
 /// The last block whose signatures a log has, and the newest set in its snapshot.
-fn height_and_gateways(image: &Image) -> (u64, Option<Vec<Member>>) {
+fn last_block_and_gateways(image: &Image) -> (Option<LoggedBlock>, Option<Vec<Member>>) {
     let published = |entry: &Entry| match &entry.payload {
         EntryPayload::Normal(command)
-            if let Ok(Command::Publish { height, .. }) = Command::try_from_slice(&command.0) =>
+            if let Ok(Command::Publish { height, endorsements }) = Command::try_from_slice(&command.0) =>
         {
-            Some(height)
+            let (replica, signatures) = endorsements.first()?;
+            Some(LoggedBlock { height, replica: *replica, signature: *signatures.first()? })
         }
         _ => None,
     };
     let state = image.snapshot.as_ref().and_then(|(_, state)| State::try_from_slice(state).ok());
     let gateways = state.as_ref().and_then(|state| Some(state.inbox.schedule().epochs().next_back()?.members.clone()));
-    let compacted = state.and_then(|state| state.latest).map_or(0, |record| record.block().height);
-    (image.entries.values().filter_map(published).fold(compacted, u64::max), gateways)
+    let compacted = state.and_then(|state| state.latest).and_then(|record| {
+        let (replica, signature) = *record.head.block.signatures.first()?;
+        Some(LoggedBlock { height: record.block().height, replica, signature })
+    });
+    (image.entries.values().filter_map(published).chain(compacted).max_by_key(|block| block.height), gateways)
 }
 
 impl Shared {
@@ -163,7 +181,7 @@ impl Shared {
     pub async fn rejoin(&self) -> Image {
         let requests = self.waivers.open();
         let (genesis, image) = (self.base.genesis(), self.journal.image().clone());
-        let (_, gateways) = blocking(move || height_and_gateways(&image)).await;
+        let (_, gateways) = blocking(move || last_block_and_gateways(&image)).await;
         let gateways = gateways.unwrap_or_else(|| genesis.gateways.clone());
         let age = Duration::from_millis(self.pulse().wall_ms.saturating_sub(genesis.time_ms));
         let inquiry = Inquiry::new(gateways, self.archives.len(), self.settings.start_patience, age);
@@ -218,7 +236,8 @@ impl Shared {
             image = copy.ok_or("the replica with the highest log has not handed it over")?;
         }
         let highest = if image.reach().is_some() { image.clone() } else { self.journal.image().clone() };
-        let (logged, _) = blocking(move || height_and_gateways(&highest)).await;
+        let (last, _) = blocking(move || last_block_and_gateways(&highest)).await;
+        let logged = last.as_ref().map_or(0, |last| last.height);
         let filed = others.iter().fold(own.height, |height, other| height.max(other.height));
         if logged < filed {
             return Err(format!(
@@ -230,8 +249,14 @@ impl Shared {
                 "{holders} block {height} and no Raft journal in reach goes beyond block {logged}, {NEEDS_NEWER_FOLDER}"
             )
         };
-        if logged < shown {
-            return Err(fork("gateways have seen", shown));
+        if logged < shown.height {
+            return Err(fork("gateways have seen", shown.height));
+        }
+        // A backup can have the signatures of a block that was never served, and that a restored ledger has made anew.
+        if last.is_some_and(|last| logged == shown.height && !last.is(shown.hash, &self.base)) {
+            return Err(format!(
+                "gateways have seen another block {logged} than the Raft journals have, {NEEDS_NEWER_FOLDER}"
+            ));
         }
         // A running ledger leaves an archive alone that is not its own.
         if logged < marked && ledger == Ledger::Stopped {
@@ -299,7 +324,7 @@ impl Shared {
                 self.peers.call(replica, &Message::Seen, &[])
             );
             match seen {
-                Ok((heights, _)) => self.seen.hear(replica, heights),
+                Ok((evidence, _)) => self.seen.hear(replica, evidence),
                 // Those of release 0.6.0 do not know the question.
                 Err(error) if is_refusal(&error) => {}
                 Err(_) => return None,
@@ -311,9 +336,9 @@ impl Shared {
             round.standings.push((replica, standing));
             round.processes.insert(replica, u64::try_from_slice(&body).ok());
         }
-        let has_blocks =
-            self.height().max(self.found_height) > 0 || round.standings.iter().any(|(_, it)| it.height > 0);
-        self.seen.update(|inquiry| inquiry.note_round(&round.processes, has_blocks, Instant::now()));
+        let height =
+            round.standings.iter().fold(self.height().max(self.found_height), |height, (_, it)| height.max(it.height));
+        self.seen.update(|inquiry| inquiry.note_round(&round.processes, height, Instant::now()));
         round
     }
 

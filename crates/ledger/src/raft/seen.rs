@@ -6,19 +6,16 @@
 
 use std::{
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{LastBlock, Question, link::invalid};
-use tidewater_rules::{SignedBlock, Verify, encode};
+use tidewater_rules::{Hash, LedgerStatement, SignedBlock, Verify, encode};
 use tokio::time::sleep;
 
 use super::inquiry::Inquiry;
@@ -32,18 +29,25 @@ const POLL: Duration = Duration::from_millis(50);
 /// After an archive's failure.
 const RETRY: Duration = Duration::from_secs(1);
 
+/// A block that a majority of the replicas has signed.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Shown {
+    pub height: u64,
+    pub hash: Hash,
+}
+
 /// What one replica tells the others.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Heights {
-    /// Of a block that it or another replica has been shown.
-    pub shown: u64,
-    /// Of a mark that it has read itself during this start.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The highest block that it or another replica has been shown.
+    pub shown: Shown,
+    /// The height of a mark that it has read itself during this start.
     pub marked: u64,
 }
 
 pub struct Seen {
-    shown: AtomicU64,
-    /// By place, [`Heights::marked`] as each replica last told it. The archives keep their marks, so these are not stored, and
+    shown: Mutex<Shown>,
+    /// By place, [`Evidence::marked`] as each replica last told it. The archives keep their marks, so these are not stored, and
     /// the archive of another ledger stops nothing once it is out of the settings.
     marked: Mutex<Vec<u64>>,
     /// Only while the replica is starting.
@@ -52,29 +56,32 @@ pub struct Seen {
 
 impl Seen {
     pub fn open(files: &Files, replicas: usize) -> Seen {
-        let shown = AtomicU64::new(files.decode(Key::Seen).unwrap_or(0));
+        let shown = Mutex::new(files.decode(Key::Seen).unwrap_or(Shown { height: 0, hash: Hash::ZERO }));
         Seen { shown, marked: Mutex::new(vec![0; replicas]), inquiry: Mutex::default() }
     }
 
-    pub fn shown(&self) -> u64 {
-        self.shown.load(SeqCst)
+    pub fn shown(&self) -> Shown {
+        *self.shown.lock()
     }
 
     pub fn marked(&self) -> u64 {
         self.marked.lock().iter().copied().max().unwrap_or(0)
     }
 
-    fn raise(&self, height: u64) {
-        self.shown.fetch_max(height, SeqCst);
+    fn raise(&self, block: Shown) {
+        let mut shown = self.shown.lock();
+        if block.height > shown.height {
+            *shown = block;
+        }
     }
 
-    pub fn heights(&self, me: usize) -> Heights {
-        Heights { shown: self.shown(), marked: self.marked.lock()[me] }
+    pub fn evidence(&self, me: usize) -> Evidence {
+        Evidence { shown: self.shown(), marked: self.marked.lock()[me] }
     }
 
-    pub fn hear(&self, replica: usize, heights: Heights) {
-        self.raise(heights.shown);
-        self.marked.lock()[replica] = heights.marked;
+    pub fn hear(&self, replica: usize, evidence: Evidence) {
+        self.raise(evidence.shown);
+        self.marked.lock()[replica] = evidence.marked;
     }
 
     pub fn question(&self) -> Option<Question> {
@@ -91,11 +98,12 @@ impl Seen {
 }
 
 impl Shared {
-    /// Those up to its own head say nothing new, and are not checked.
+    /// Those below its own head say nothing new, and are not checked.
     pub fn note_seen(&self, block: &SignedBlock) -> io::Result<()> {
-        if block.value.height > self.seen.shown().max(self.height()) {
+        let height = block.value.height;
+        if height > self.seen.shown().height && height >= self.height() {
             block.verify(&self.base)?;
-            self.seen.raise(block.value.height);
+            self.seen.raise(Shown { height, hash: block.value.hash() });
         }
         Ok(())
     }
@@ -106,29 +114,35 @@ impl Shared {
         if !answer.is_signed(self.base.chain()) {
             return Err(invalid("the gateway has not signed that"));
         }
-        let has_block = answer.block.is_some();
-        self.seen.update(|inquiry| inquiry.note_gateway(answer.question, answer.gateway, has_block, Instant::now()));
+        self.seen
+            .update(|inquiry| inquiry.note_gateway(answer.question, answer.gateway, answer.followed, Instant::now()));
         Ok(())
     }
 
-    /// Keeps the height that it was shown, and its own, on its disk. Nothing waits for that, since the disk may hang.
+    /// Keeps the block that it was shown, and its own height, on its disk. Nothing waits for that, since the disk may hang.
     pub async fn store_heights(self: Arc<Self>) {
-        let keep = async |key, height: fn(&Shared) -> u64| {
-            let mut stored = 0;
-            loop {
-                let height = height(&self);
-                if height > stored && self.raise_note(key, height).await.is_ok() {
-                    stored = height;
-                }
-                self.next_beat(PING_EVERY).await;
-            }
-        };
-        tokio::join!(keep(Key::Seen, |it| it.seen.shown()), keep(Key::Height, Shared::height));
+        tokio::join!(
+            self.keep_note(Key::Seen, || self.seen.shown(), |shown| shown.height),
+            self.keep_note(Key::Height, || self.height(), |height| *height),
+        );
     }
 
-    async fn raise_note(&self, key: Key, height: u64) -> io::Result<()> {
-        let noted = self.files.load(key).await.and_then(|bytes| u64::try_from_slice(&bytes).ok());
-        if noted >= Some(height) { Ok(()) } else { self.files.store(key, encode(&height).into()).await }
+    /// Writes the note whenever its height is above the disk's.
+    async fn keep_note<T: BorshSerialize + BorshDeserialize>(
+        &self,
+        key: Key,
+        note: impl Fn() -> T,
+        height: fn(&T) -> u64,
+    ) {
+        let mut stored =
+            self.files.load(key).await.and_then(|bytes| T::try_from_slice(&bytes).ok()).map_or(0, |it| height(&it));
+        loop {
+            let note = note();
+            if height(&note) > stored && self.files.store(key, encode(&note).into()).await.is_ok() {
+                stored = height(&note);
+            }
+            self.next_beat(PING_EVERY).await;
+        }
     }
 
     /// Reads every archive's marks for each question of the inquiry. It never returns.

@@ -2,7 +2,7 @@
 
 use std::{fs, sync::Arc, time::Duration};
 
-use tidewater_ledger::{NEEDS_NEWER_FOLDER, Replica};
+use tidewater_ledger::{NEEDS_NEWER_FOLDER, Replica, Settings};
 use tidewater_ledger_client::{ClockReport, LastBlock, Question, system_clock};
 use tidewater_rules::SignedBlock;
 use tokio::time::sleep;
@@ -49,7 +49,23 @@ impl Cluster {
     async fn answer(&self, n: usize, gateways: std::ops::Range<u32>, block: Option<&Arc<SignedBlock>>) {
         let Some(question) = self.question(n).await else { return };
         for id in gateways {
-            let answer = LastBlock::sign(&self.genesis.chain(), &key(id), question, block.cloned());
+            let answer = LastBlock::sign(
+                &self.genesis.chain(),
+                &key(id),
+                question,
+                block.cloned(),
+                block.map_or(0, |it| it.value.height),
+            );
+            self.client.answer_question(n, answer).await.ok();
+        }
+    }
+
+    /// The same for gateways that say that they had followed the ledger to its end.
+    async fn answer_as_level(&self, n: usize, gateways: std::ops::Range<u32>, block: &Arc<SignedBlock>) {
+        let Some(question) = self.question(n).await else { return };
+        let followed = ALL.map(|n| self.status(n).height).into_iter().max().unwrap();
+        for id in gateways {
+            let answer = LastBlock::sign(&self.genesis.chain(), &key(id), question, Some(block.clone()), followed);
             self.client.answer_question(n, answer).await.ok();
         }
     }
@@ -108,10 +124,10 @@ async fn a_start_waits_for_the_one_gateway_that_has_kept_a_block_and_no_other_ca
         for n in ALL {
             cluster.answer(n, 1..GATEWAYS + 5, None).await;
             let Some(question) = cluster.question(n).await else { continue };
-            let mut forged = LastBlock::sign(&cluster.genesis.chain(), &key(1), question, None);
+            let mut forged = LastBlock::sign(&cluster.genesis.chain(), &key(1), question, None, 0);
             forged.gateway = key(0).public();
             assert!(cluster.client.answer_question(n, forged).await.is_err());
-            let replayed = LastBlock::sign(&cluster.genesis.chain(), &key(0), Question(question.0 ^ 1), None);
+            let replayed = LastBlock::sign(&cluster.genesis.chain(), &key(0), Question(question.0 ^ 1), None, 0);
             cluster.client.answer_question(n, replayed).await.ok();
         }
         sleep(SEVERAL_ELECTIONS / 5).await;
@@ -142,7 +158,7 @@ async fn a_made_up_block_stops_no_start_and_nor_do_a_few_silent_gateways() {
             for n in ALL {
                 assert!(cluster.client.show(n, made_up.clone()).await.is_err());
                 cluster.answer(n, 0..1, Some(&made_up)).await;
-                cluster.answer(n, 2..GATEWAYS, Some(&last)).await;
+                cluster.answer_as_level(n, 2..GATEWAYS, &last).await;
             }
         }
     })
@@ -179,4 +195,46 @@ async fn an_archives_mark_stops_restored_replicas_and_a_second_founding() {
     cluster.start_each(&ALL).await;
     cluster.until_all_refuse(&ALL, "an archive has").await;
     cluster.go_on_from_the_newest_folder().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_ends_in_another_block_of_the_shown_height_is_refused() {
+    // Each of two foundings makes its first block at once, and no second.
+    let mut cluster = Cluster::plan(1, 101, |genesis| genesis.block_ms = 200_000);
+    copy(&cluster.data(0), &cluster.data(0).with_extension("founded"));
+    let mut blocks = Vec::new();
+    for name in ["served", "other"] {
+        cluster.restore(0, "founded");
+        cluster.start(0).await;
+        until(|| cluster.status(0).height == 1).await;
+        blocks.push(unless_starved(Duration::from_secs(10), async || cluster.client.block(1).await).await.unwrap());
+        cluster.stop(0).await;
+        copy(&cluster.data(0), &cluster.data(0).with_extension(name));
+    }
+    cluster.set_patience(Duration::from_secs(3_600));
+    for (name, is_refused) in [("other", true), ("served", false)] {
+        cluster.restore(0, name);
+        cluster.start(0).await;
+        let has_refused = || cluster.status(0).waiting_for.is_some_and(|why| why.contains("another block 1"));
+        within(async {
+            while !has_refused() && cluster.status(0).term == 0 {
+                cluster.answer(0, 0..GATEWAYS, Some(&blocks[0])).await;
+            }
+        })
+        .await;
+        assert_eq!(has_refused(), is_refused);
+        cluster.stop(0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_its_own_patience_a_ledger_is_founded_and_starts_again_though_no_gateway_answers() {
+    let mut cluster = Cluster::plan(3, 1, |_| {});
+    cluster.set_patience(Settings::default().start_patience);
+    let mut cluster = cluster.started().await;
+    cluster.settle().await;
+    cluster.stop_each(&ALL).await;
+    let mut cluster = cluster.started().await;
+    cluster.settle().await;
+    cluster.check().await;
 }

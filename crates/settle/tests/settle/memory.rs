@@ -136,6 +136,27 @@ async fn restarted_gateways_answer_a_start_with_the_blocks_on_their_disks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn emptied_gateways_that_get_their_block_from_a_starting_replica_make_no_quorum_for_it() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.stop(0).await;
+    // Longer than a block is news.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    cluster.nodes[0].config.settings.start_patience = Duration::from_secs(3_600);
+    cluster.start(0).await;
+    let echo = |n| folder(&cluster, n).join("ledger.block").exists();
+    let gateways = Vec::from_iter((1..GATEWAYS).map(|n| start(&cluster, n)));
+    until(|| (1..GATEWAYS).all(echo)).await;
+    // It asks anew.
+    cluster.stop(0).await;
+    cluster.start(0).await;
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert_eq!(cluster.status(0).term, 0);
+    let _last = start(&cluster, 0);
+    let height = cluster.status(0).height;
+    until(|| gateways.iter().all(|gateway| gateway.settler.status().height > height)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_follower_shows_a_waiting_replica_the_last_block_in_its_journal() {
     let mut cluster = Cluster::running(1).await;
     let follower = start(&cluster, 20);

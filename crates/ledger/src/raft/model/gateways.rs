@@ -60,7 +60,7 @@ impl World {
 
     pub(super) fn note_round(&mut self, n: usize, round: &Round) {
         let Some(Gateways { inquiries, now, .. }) = &mut self.gateways else { return };
-        inquiries.get_mut(&n).unwrap().note_round(&round.processes, false, *now);
+        inquiries.get_mut(&n).unwrap().note_round(&round.processes, 0, *now);
     }
 
     pub(super) fn has_listened(&self, n: usize) -> bool {
@@ -81,7 +81,8 @@ impl World {
                 let Some(question) = inquiry.question() else { return };
                 for id in (0..gateways.members.len()).filter(|_| self.rng.random_bool(0.8)) {
                     node.disk.seen = node.disk.seen.max(gateways.heights[id]);
-                    inquiry.note_gateway(question, gateways.members[id].key, gateways.heights[id] > 0, gateways.now);
+                    // Every answer counts towards the quorum, which is less than the product asks.
+                    inquiry.note_gateway(question, gateways.members[id].key, 1, gateways.now);
                 }
             }
             _ => {}
@@ -108,9 +109,14 @@ impl World {
         let disks = || survey.answers.values().map(|answer| &answer.disk).chain([&*disk]);
         let highest = disks().max_by_key(|disk| disk.image.reach()).unwrap();
         let logged = entries_of(&highest.image, PUBLISH).count();
+        let last_seal = entries_of(&highest.image, SEAL).take(logged).last();
         let filed = disks().map(|disk| disk.filed).max().unwrap();
         disk.seen = disks().map(|disk| disk.seen).max().unwrap();
-        self.gateways.iter_mut().for_each(|gateways| gateways.refusals += usize::from(logged < disk.seen));
+        let Some(gateways) = &mut self.gateways else { return false };
+        gateways.refusals += usize::from(logged < disk.seen);
+        if logged == disk.seen && last_seal != gateways.blocks[..logged].last().copied() {
+            return self.rule != Rule::IgnoreHashes;
+        }
         logged < disk.seen && self.rule != Rule::IgnoreGateways || logged < filed && self.rule != Rule::IgnoreFiles
     }
 }
@@ -145,4 +151,10 @@ fn each_wrong_way_to_hear_the_gateways_signs_one_twice() {
 #[test]
 fn only_the_others_files_stop_a_log_from_before_a_rollback() {
     assert!(run(Rule::IgnoreFiles, 18_168).is_none() && run(Rule::Product, 18_168).is_some());
+}
+
+/// A backup has the signatures of a block that was never served. All go back further, serve another at that height, and return to it.
+#[test]
+fn only_its_hash_shows_that_a_logs_last_block_is_not_the_one_that_was_served() {
+    assert!(run(Rule::IgnoreHashes, 46_228).is_none() && run(Rule::Product, 46_228).is_some());
 }
