@@ -30,7 +30,7 @@ Seconds until the replicas were ready, with three replicas and eight gateways as
 | The same with one gateway down | 2.0 | 5.1 |
 | The same with every gateway down | 2.0 | 21.9 |
 
-The first row differs by the chance of an election. Each gateway and follower also replaces one small file for each block, in the background. A replica that restarts beside a leader has it commit one empty entry.
+The first row differs by the chance of an election. With the stricter quorum (`d0dbb42e`), on a busier machine, the rows were 3.3, 0.6 to 2.6, 3.3, 7.0 and 22.1. Each gateway and follower also replaces one small file for each block, in the background. A replica that restarts beside a leader has it commit one empty entry.
 
 ## The model
 
@@ -39,7 +39,7 @@ reaches three gateways, and the 20 s never run out. The inquiry is the product's
 
 | Rule | Result |
 | --- | --- |
-| The product's | No height is signed twice in 1,000 runs |
+| The product's | No height is signed twice in 60,000 runs, which served 310,399 blocks and refused 36,578 starts. CI makes 1,000. |
 | Go on without waiting for answers, as 0.6.0 did | Signs a height twice at seed 380 |
 | Ignore what gateways show | At seed 8 |
 | Ignore the other replicas' files of blocks | At seed 18,168 |
