@@ -65,7 +65,7 @@ fn serve(store: Store, dir: &Path) -> (Arc<Mutex<Store>>, Location) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_piece_that_shows_late_is_sent_once() {
     let dir = tempfile::tempdir().unwrap();
-    let (store, bucket) = serve(Store { hidden_reads: 2, ..Store::default() }, dir.path());
+    let (store, bucket) = serve(Store { hidden_reads: 5, ..Store::default() }, dir.path());
     let cluster = with_archives(1, &[bucket], u64::MAX).await;
     let height = cluster.top();
     cluster.until_archives(|archive| archive.height > height).await;
