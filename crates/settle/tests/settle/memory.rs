@@ -136,6 +136,27 @@ async fn restarted_gateways_answer_a_start_with_the_blocks_on_their_disks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn emptied_gateways_that_get_their_block_from_a_starting_replica_make_no_quorum_for_it() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.stop(0).await;
+    // Longer than a block is news.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    cluster.nodes[0].config.settings.start_patience = Duration::from_secs(3_600);
+    cluster.start(0).await;
+    let echo = |n| folder(&cluster, n).join("ledger.block").exists();
+    let gateways = Vec::from_iter((1..GATEWAYS).map(|n| start(&cluster, n)));
+    until(|| (1..GATEWAYS).all(echo)).await;
+    // It asks anew.
+    cluster.stop(0).await;
+    cluster.start(0).await;
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert_eq!(cluster.status(0).term, 0);
+    let _last = start(&cluster, 0);
+    let height = cluster.status(0).height;
+    until(|| gateways.iter().all(|gateway| gateway.settler.status().height > height)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_follower_shows_a_waiting_replica_the_last_block_in_its_journal() {
     let mut cluster = Cluster::running(1).await;
     let follower = start(&cluster, 20);
@@ -389,7 +410,8 @@ async fn an_absent_gateway_rejoins_only_once_its_peers_have_brought_it_further_t
     let nonce = async || cluster.client.nonce(key(GATEWAYS).public()).await.unwrap();
     assert_eq!(nonce().await, 0);
 
-    let mut peers = Chain { schedule: cluster.chain.schedule.clone(), tip: cluster.chain.tip, headers: Vec::new() };
+    let mut peers =
+        Chain { schedule: cluster.chain.schedule.clone(), tip: cluster.chain.tip, ..Chain::new(&cluster.genesis) };
     append(&absent.writer, &peers.small(peers.tip.slot));
     within(async {
         // It may have a turn left to post in, which shows its life as well.
