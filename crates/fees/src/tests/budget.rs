@@ -53,7 +53,7 @@ fn the_balance_goes_only_to_what_is_vouched_for_or_sponsored_and_only_once() {
     let (mut books, allowance) = (Books::starting(Some(1), 0), 36 * FREE_BYTES_PER_S..=72 * FREE_BYTES_PER_S);
     let flood = |books: &mut Books, is_vouched| {
         let taken = books.flood(is_vouched);
-        assert!(allowance.contains(&taken.free) || books.budget.sponsored_bytes_per_s > 0, "{taken:?}");
+        assert!(allowance.contains(&taken.free), "{taken:?}");
         taken.paid
     };
     books.budget.hear_funds(funds(10_000_000 + BURST_BYTES, 1, SLOT));
