@@ -2,10 +2,8 @@
 
 import collections
 import contextlib
-import json
 import queue
 import socket
-import struct
 import subprocess
 import time
 
