@@ -24,6 +24,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [moves](moves.md) | How is a moved folder told from a backup? | |
 | [extra-seal](extra-seal.md) | Should a takeover ask for one seal more after a restart? | |
 | [predecessors](predecessors.md) | How is an order kept against liars? | The ordered sender's calls: [shared-streams](shared-streams.md) |
+| [no-fix-for-a-witness-that-reorders](no-fix-for-a-witness-that-reorders.md) | Can plain transactions be kept in order against a lying witness? | |
 | [sign-off-holes](sign-off-holes.md) | How does a sign-off survive restarts, dying holders and slow lines? | |
 | [forced-inclusion](forced-inclusion.md) | What keeps leaders from holding the ledger's messages back? | |
 | [benched-witnesses](benched-witnesses.md) | Can a takeover do without witnesses that are known to be dead? | |
@@ -36,6 +37,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [sign-off-of-the-whole-schedule](sign-off-of-the-whole-schedule.md) | Which sign-off lets an unsure gateway vote again? | |
 | [where-successors-wait](where-successors-wait.md) | Where does a transaction wait for its predecessor? | |
 | [providers](providers.md) | How are a provider's seats capped? | |
+| [seats-by-losses](seats-by-losses.md) | How are witnesses seated so that any promised loss leaves slots that save? | |
 | [short-lookahead](short-lookahead.md) | Must a chain publish 34 slots ahead? | |
 | [two-sites-lost](two-sites-lost.md) | Why do users wait when two sites are lost? | |
 | [slow-leaders](slow-leaders.md) | Does a slow leader cost more than a dead one, and do turns rotate? | |
@@ -147,6 +149,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [packs](packs.md) | How does a replica keep its history in few files? | |
 | [replay-of-0-4-0](replay-of-0-4-0.md) | Does a ledger of 0.4.0 replay to the same state? | |
 | [when-a-replica-may-go-on](when-a-replica-may-go-on.md) | When may a restarted replica go on without the others? | |
+| [asking-for-later-blocks](asking-for-later-blocks.md) | How do restored replicas learn that a later block exists? | |
 | [withdrawals](withdrawals.md) | How can money leave, when nothing is executed? | |
 | [fees](fees.md) | Who pays for the log's bytes? | The budgets for appeals: [signed-appeals](signed-appeals.md) |
 | [retired-rules](retired-rules.md) | What stopped running, and how does an old chain go on? | |
@@ -174,6 +177,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [ethereum-unfunded-floods](ethereum-unfunded-floods.md) | What does a flood of unfunded transfers cost? | |
 | [whom-a-node-believes](whom-a-node-believes.md) | Whose address does a node believe, and whom does it trust? | |
 | [hedging](hedging.md) | When should a client send through a second gateway? | |
+| [retry-budget](retry-budget.md) | How do clients retry without keeping an overload alive? | |
 | [ethereum-open-block](ethereum-open-block.md) | What may a receipt say before its block has closed? | |
 | [ethereum-withdrawals](ethereum-withdrawals.md) | How does only deposited ether leave? | |
 | [send-pipe](send-pipe.md) | How does a language with no client send? | |
@@ -253,6 +257,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [the-fleet-again](the-fleet-again.md) | Does the damping of loans hold on real machines, and how many followers fit on one? | |
 | [processor-time-of-0.6.0](processor-time-of-0.6.0.md) | What shortens the wait on one saturated machine? | |
 | [figures-of-0.6.0](figures-of-0.6.0.md) | How fast was 0.6.0, run by run? | |
+| [cost-of-the-first-fixes-after-0.6.0](cost-of-the-first-fixes-after-0.6.0.md) | What did the first fixes after 0.6.0 cost the saving path? | |
 
 ## Bugs
 
@@ -812,3 +817,83 @@ The last column names later entries that have changed or replaced the fix.
 | [A campaign forgot a withdrawn gateway's fees](bugs/campaign-forgets-a-withdrawn-gateways-fees.md) | Fixed | |
 | [No status asked for the sign-off while the last slot still saved](bugs/no-slot-is-named-while-the-last-one-saves.md) | **Open** | |
 | [A follower never learnt the gateways' time](bugs/follower-never-learns-the-gateways-time.md) | Fixed | |
+
+### Shown on 0.6.0 by independent tests, or in its fixes
+
+| Bug | State | Later |
+| --- | --- | --- |
+| [A backup that was written into the existing files passed for the folder, and a final entry was lost](bugs/a-backup-written-in-place-passes-for-the-folder.md) | **Open** | |
+| [Less than a quorum could sign off, give up entries, or replace the attesters](bugs/a-coming-set-decides-for-the-running-one.md) | Fixed | |
+| [A damaged pack lowered a replica's height, and an error passed for absence](bugs/a-damaged-pack-lowers-the-height.md) | **Open** | |
+| [A lost epoch passed for an outage](bugs/a-lost-epoch-passes-for-an-outage.md) | Fixed | |
+| [After a gap of slots, a fragment that had lost counted as part of the log](bugs/a-lost-fragment-counts-as-too-old.md) | Fixed | |
+| [Each new version of the rules gave the tests' seeds other duties](bugs/a-new-version-redraws-the-pinned-seeds.md) | Fixed | |
+| [A sign-off dropped a saved entry, since its holder's notice waited](bugs/a-notice-waits-for-syncs-and-epochs.md) | **Open** | |
+| [Replicas behind published ports were never reached again after a restart](bugs/a-refused-port-is-kept-for-good.md) | Fixed | |
+| [An exchange that served admission paid out money that nobody had](bugs/a-rehearsal-corrupts-the-book.md) | Fixed | |
+| [A restarted replica never caught up on a line that carried the load](bugs/a-replica-fetches-what-the-leader-is-sending.md) | Fixed | |
+| [A leader that was stopped in a long turn did not hand it over](bugs/a-stop-hands-no-long-turn-over.md) | Fixed | |
+| [A disk that was stuck for long dropped statements that are made only once](bugs/a-stuck-disk-drops-a-wish.md) | Fixed | |
+| [An entry that cannot run holds its account's nonce](bugs/an-entry-that-cannot-run-holds-a-nonce.md) | Fixed | |
+| [Nothing was archived in a store that knows no `x-amz-checksum-sha256`](bugs/bucket-refuses-the-checksum-header.md) | Fixed | |
+| [A change of provider is no order to the alerts](bugs/change-of-provider-is-no-order-to-the-alerts.md) | Fixed | |
+| [Checking a withdrawal took 2 ms](bugs/checking-a-withdrawal-takes-2-ms.md) | Fixed | |
+| [`tidewater claim` waited in vain once its promise was kept after all](bugs/claim-waits-for-a-kept-promise.md) | Fixed | |
+| [Claims made at once starved each other](bugs/claims-made-at-once-starve-each-other.md) | Fixed | |
+| [The shipped clients kept an overload alive, or made one](bugs/clients-keep-an-overload-alive.md) | **Open** | |
+| [Clients misjudged gateways, and blocked their own waits](bugs/clients-misjudge-gateways-and-block-waits.md) | Fixed | |
+| [`cluster new` put a thousand stakes on each node's key, and sponsored everyone](bugs/cluster-new-gives-stakes-away.md) | Fixed | |
+| [Costly calls hang the Ethereum adapter](bugs/costly-calls-hang-the-ethereum-adapter.md) | Fixed | |
+| [The doctor passes faults, and names wrong causes](bugs/doctor-guesses-where-the-node-knows.md) | Fixed | |
+| [The doctor judges the spread of a set that has not begun](bugs/doctor-judges-the-spread-of-a-set-that-has-not-begun.md) | Fixed | |
+| [The doctor tells a replacement node to join](bugs/doctor-tells-a-replacement-node-to-join.md) | Fixed | |
+| [Packets that came twice stalled settlement](bugs/duplicates-stall-settlement.md) | Fixed | |
+| [Emptied gateways cut the wait for later blocks to 3 s](bugs/emptied-gateways-cut-the-wait-for-later-blocks.md) | Fixed | |
+| [Ethereum's admission passes hundreds that one payment funds](bugs/ethereum-admission-sets-nothing-aside.md) | Fixed | |
+| [The Ethereum adapter's answers and notices take memory without a bound](bugs/ethereum-answers-take-memory-without-a-bound.md) | **Open** | |
+| [A filter that is polled through an outage is dropped as idle](bugs/ethereum-filter-is-dropped-after-an-outage.md) | **Open** | |
+| [A decimal quantity in the Ethereum genesis is read as hex](bugs/ethereum-genesis-digits-are-read-as-hex.md) | Fixed | |
+| [Ethereum's reads miss the open block](bugs/ethereum-reads-miss-the-open-block.md) | Fixed | |
+| [In a takeover in a far region, the dead leader's neighbours closed their users' streams](bugs/far-region-taken-for-a-cut-line.md) | Fixed | |
+| [The feed waited in silence between a dead node and a stuck one](bugs/feed-waits-in-silence.md) | Fixed | |
+| [A final entry is lost with six disks of eight, and its test passed by its seed](bugs/final-entry-lost-with-six-disks.md) | Bound | |
+| [As process 1, a command ended before it had said what it had sent](bugs/first-process-drops-answers.md) | Fixed | |
+| [A follower stayed ready on a branch that was signed off](bugs/follower-ready-on-a-signed-off-branch.md) | Fixed | |
+| [A forced Ethereum transaction is crowded out for good](bugs/forced-ethereum-transaction-is-crowded-out.md) | Fixed | |
+| [A gateway pays for what it never agreed to](bugs/gateway-pays-for-what-it-never-agreed-to.md) | **Open** | |
+| [A gateway posted by whichever replica's time came last](bugs/gateways-post-by-one-replicas-time.md) | Fixed | |
+| [A stream that was half closed got no answers through nginx](bugs/half-closed-stream-behind-a-proxy.md) | **Open** | |
+| [History was called lost while a volume beneath the marker was away, or a bucket cut its answers](bugs/history-called-lost-under-a-mount-or-cut-short.md) | **Open** | |
+| [No replica started while an archive's folder hung](bugs/hung-archive-folder-stops-starts.md) | Fixed | |
+| [An archive was never used again after its hung volume was mounted anew](bugs/hung-calls-keep-an-archives-places.md) | Fixed | |
+| [`init` ran beside the note that the key had voted, and deleted it](bugs/init-ignores-a-keys-runs.md) | Fixed | |
+| [A store that shows new objects late was flooded, and called damaged](bugs/late-store-is-flooded.md) | Fixed | |
+| [The live page said that nothing had been sent through a busy gateway](bugs/live-page-calls-a-busy-gateway-idle.md) | Fixed | |
+| [`owner sign` and `sign-off` went ahead although the answer was no](bugs/no-was-taken-for-yes.md) | Fixed | |
+| [One client, or the vanished, take all of the Ethereum adapter's subscriptions](bugs/one-client-takes-all-ethereum-subscriptions.md) | Fixed | |
+| [One of five could not restart beside a dead replica and a full disk](bugs/one-of-five-restarts-beside-a-full-disk.md) | Fixed | |
+| [Operators are misled about where money is](bugs/operators-are-not-told-where-money-stays.md) | Fixed | |
+| [A gateway outside the set called all others down](bugs/outsider-calls-all-others-down.md) | Fixed | |
+| [An error printed a password that has a slash](bugs/password-in-a-malformed-url.md) | Fixed | |
+| [A payment fails behind a repeat that admission refuses](bugs/payment-fails-behind-a-refused-repeat.md) | Fixed | |
+| [The printed command for an outcome did not run](bugs/printed-outcome-command.md) | Fixed | |
+| [A proxy on a trusted address lifts all limits in silence](bugs/proxy-on-a-trusted-address-lifts-all-limits.md) | **Open** | |
+| [Replicas pruned to archives that one disk could take with it](bugs/pruned-to-archives-on-one-disk.md) | **Open** | |
+| [Pruning freed nothing where holes cannot be punched](bugs/pruning-frees-nothing-without-holes.md) | Fixed | |
+| [A bucket's new key was never read](bugs/replaced-bucket-key-is-not-read.md) | Fixed | |
+| [Restored replicas forked the ledger before anyone had shown them a block](bugs/restored-replicas-fork-before-anyone-shows-a-block.md) | Bound | |
+| [A saved predecessor is called missing during a takeover](bugs/saved-predecessor-called-missing-in-a-takeover.md) | Fixed | |
+| [A node without the ledger stayed ready on an old settled log](bugs/settled-log-stands-still-without-the-ledger.md) | Fixed | |
+| [The shipped nginx counted dead streams, and gave an IPv6 client any number](bugs/shipped-nginx-miscounts-connections.md) | Fixed | |
+| [In a takeover on slow disks, sound gateways closed their users' streams](bugs/slow-disks-taken-for-a-cut-line.md) | Fixed | |
+| [A slow engine is ready far over ten seconds behind](bugs/slow-ethereum-engine-stays-ready.md) | Fixed | |
+| [The status offered a gateway to spare that only the ledger made spare](bugs/spare-counts-on-a-ledger-that-is-down.md) | Fixed | |
+| [A starting gateway said that it was safe to stop](bugs/starting-gateway-is-safe-to-stop.md) | Fixed | |
+| [Steps of the operator's manual do not run as written](bugs/steps-of-the-manual-do-not-run.md) | **Open** | |
+| [Stored payments came back unknown: the client's half](bugs/stored-payments-called-unknown-by-the-client.md) | Fixed | |
+| [A submission ends with no answer, or a false one](bugs/submissions-that-end-with-no-answer.md) | Fixed | |
+| [The first budget for retries failed sends that 0.6.0 saved](bugs/the-retry-budget-outlasts-an-outage.md) | Fixed | |
+| [TypeScript could drop an epoch that it had just used](bugs/typescript-drops-an-epoch-in-use.md) | Fixed | |
+| [With uneven zones, losing a quarter of the set stopped the chain for good](bugs/uneven-zones-stop-the-chain.md) | **Open** | |
+| [](bugs/urgent-arrival-refused-for-its-size.md) | Fixed | |
+| [Users' reads of old entries at gateways held up settlement](bugs/users-old-reads-hold-up-settlement.md) | Fixed | |

@@ -26,7 +26,8 @@ The model is `testing/seats-model.py` in 9ce91e21, where the letter names the va
 | L: M with ten attempts | 46% | 0 | 0 | 14% | 0 |
 | N: L, and no shares by size once a fourth seat is needed | 42% | 0 | 0 | 15% | 0 |
 | P: N, and a provider above 30% gives way last | 54% | 0 | 0 | 17% | 0 |
-| **O: N, and such a provider gives way before any promised loss** | **64%** | **0** | **0** | **30%** | **0** |
+| O: N, and such a provider gives way before any promised loss | 64% | 0 | 0 | 30% | 0 |
+| **R: O, and a pair of zones gives way before a single one** (500 sets) | **64%** | **0** | **0** | **30%** | **0** |
 
 - Slots with no caps cure the lasting stop, but raise the mean chance of a wait a hundredfold, from 0.015% to 1.7% of slots. They would not have passed the provider's case either.
 - Keeping zones to their share rounded up looked harmless, and gave a lone large zone the fourth seat in every slot. That only moved the bug.
@@ -43,6 +44,10 @@ L landed first, and a model that was asked to break it did so within minutes, by
 
 We then climbed towards the worst set ourselves, with `testing/climb.py` of the same commit, 12 times for each kind of loss. Under O the worst small loss left 54% of the slots, and the second layout above leaves 40%. The worst large zone left 7%, beside another of 30.
 Those are searches, and no proof.
+
+A third model then broke O. With zones of 8, 3, 3, 3 and 3, the pairs were kept to three seats until the last pass, in which the large zone nearly always took a fourth. Only 17% of the slots saved without it, against 60% under version 7.
+R lets pairs yield first, since they can take turns: 48% of the slots then save without the large zone, and 44% without the worst pair. For 30, 4, 15 and 15 it moves the worst pair from 40% to 28%, and the large zone from 23% to 49%.
+The unit test had asked 33% and 15% of that layout, and now asks 20% and 40%. Nobody else has tried R. That model's own search under O found 4.6% for a large zone, and 12 slots in 1,000 that fell back to the old caps. We did not search again under R.
 
 ## What it costs
 

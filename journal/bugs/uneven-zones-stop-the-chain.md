@@ -18,4 +18,5 @@ From version 8 the draw caps each loss that the chain should bear, pairs of zone
 
 **Tests.** `rules::any_set_bears_each_loss_and_keeps_slots_that_save` draws 400 lopsided sets, and asserts that version 7 fails on them. `a_set_knows_which_losses_it_cannot_bear` has the pair.
 The cases are `chain-stops-for-good-when-two-small-zones-are-lost` and `chain-stops-for-good-when-a-provider-with-a-quarter-is-lost`.
-A second model broke the first fix with `chain-stops-when-two-zones-have-four-seats-in-every-slot` and `losing-one-zone-of-four-stops-saving-under-the-new-draw`.
+A second model broke the first fix with `chain-stops-when-two-zones-have-four-seats-in-every-slot` and `losing-one-zone-of-four-stops-saving-under-the-new-draw`,
+and a third the second with `chain-pauses-long-after-losing-its-largest-zone-on-version-8`.

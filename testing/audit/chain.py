@@ -84,14 +84,20 @@ def seat_by_losses(
     ]
     losses = [lost for lost in zones if total - len(lost) >= quorum(total)]
     losses += [lost for lost in providers if 10 * len(lost) <= 3 * total]
-    losses += [a | b for a, b in combinations(zones, 2) if 10 * len(a | b) <= 3 * total]
+    pairs = [a | b for a, b in combinations(zones, 2) if 10 * len(a | b) <= 3 * total]
     others = [id for id in zone if id != leader]
     sizes, half = Counter(zone.values()), (total + 10) // 2
-    strict = (False, 3, 3, 3, half)
-    yielding = [strict, (False, 4, 3, 4, half), (False, 4, 3, 10, half), (False, 4, 4, 10, total)]
-    for skipped, passes in [(0, [(True, 3, 3, 3, half), strict]), *enumerate([yielding] * 10)]:
+    strict = (False, 3, 3, 3, 3, half)
+    yielding = [
+        strict,
+        (False, 4, 3, 3, 4, half),
+        (False, 4, 3, 3, 10, half),
+        (False, 4, 3, 4, 10, half),
+        (False, 4, 4, 4, 10, total),
+    ]
+    for skipped, passes in [(0, [(True, 3, 3, 3, 3, half), strict]), *enumerate([yielding] * 10)]:
         witnesses: list[int] = []
-        for to_share, with_leader, without, most, end in passes:
+        for to_share, with_leader, without, pair, most, end in passes:
             for id in (others[skipped:] + others[:skipped])[:end]:
                 alike = sum(zone[w] == zone[id] for w in witnesses)
                 if id in witnesses or (to_share and alike >= 10 * sizes[zone[id]] // total):
@@ -99,8 +105,9 @@ def seat_by_losses(
                 if any(id in lost and len(lost.intersection(witnesses)) >= most for lost in large):
                     continue
                 if all(
-                    len(lost.intersection(witnesses)) < (with_leader if leader in lost else without)
-                    for lost in losses
+                    len(lost.intersection(witnesses)) < (with_leader if leader in lost else cap)
+                    for group, cap in [(losses, without), (pairs, pair)]
+                    for lost in group
                     if id in lost
                 ):
                     witnesses.append(id)

@@ -95,14 +95,15 @@ function capped(
 const wholeZone = ({ zone }: Member) => zone.split(/[@/]/)[0];
 const provider = ({ zone }: Member) => /@(.*)/s.exec(zone)?.[1];
 
-/** One walk through the order, with the most seats of a loss that includes the leader, of any other, and of a provider above 30%. */
-const STRICT = { keepsToShare: false, withLeader: 3, withoutLeader: 3, largeProvider: 3, stopsHalfway: true };
+/** One walk through the order, with the most seats of a loss that includes the leader, of any other zone or provider, of any other pair, and of a provider above 30%. */
+const STRICT = { keepsToShare: false, withLeader: 3, withoutLeader: 3, pair: 3, largeProvider: 3, stopsHalfway: true };
 const BY_SHARE = [{ ...STRICT, keepsToShare: true }, STRICT];
 const YIELDING = [
   STRICT,
   { ...STRICT, withLeader: 4, largeProvider: 4 },
   { ...STRICT, withLeader: 4, largeProvider: 10 },
-  { ...STRICT, withLeader: 4, withoutLeader: 4, largeProvider: 10, stopsHalfway: false },
+  { ...STRICT, withLeader: 4, pair: 4, largeProvider: 10 },
+  { ...STRICT, withLeader: 4, withoutLeader: 4, pair: 4, largeProvider: 10, stopsHalfway: false },
 ];
 
 /** Seats ten witnesses so that no zone, small provider or two small zones have over four, and if possible three. */
@@ -121,11 +122,12 @@ function seatByLosses(epoch: Epoch, order: Member[], leader: Member): Member[] |
   for (let attempt = 0; attempt <= seats; attempt++) {
     const witnesses: Member[] = [];
     const seated = (...loss: Set<Member>[]) => witnesses.filter((one) => loss.some((part) => part.has(one))).length;
-    for (const { keepsToShare, withLeader, withoutLeader, largeProvider, stopsHalfway } of attempt
+    for (const { keepsToShare, withLeader, withoutLeader, pair, largeProvider, stopsHalfway } of attempt
       ? YIELDING
       : BY_SHARE) {
       const isFull = (...loss: Set<Member>[]) =>
-        seated(...loss) >= (loss.some((part) => part.has(leader)) ? withLeader : withoutLeader);
+        seated(...loss) >=
+        (loss.some((part) => part.has(leader)) ? withLeader : loss.length > 1 ? pair : withoutLeader);
       for (const member of others.slice(0, stopsHalfway ? Math.floor((total + seats) / 2) : total)) {
         const [zone, host] = [zoneOf(member), providerOf(member)];
         const isSmallPair = (other: Set<Member>) => other !== zone && isSmall(zone.size + other.size);

@@ -86,6 +86,7 @@ fn draw() {
         with_providers(&[14, 14, 2, 2], "aabbbbbbbbbbbbaaccccccccccccaaaa"),
         with_providers(&[4, 3, 3, 3, 3, 3, 3], ""),
         with_providers(&[4, 4, 3], "abcabcabc"),
+        with_providers(&[8, 3, 3, 3, 3], ""),
         with_providers(&[7, 7, 14, 2], "aaaaaaaaaaaaaa"),
     ];
     let by_losses =

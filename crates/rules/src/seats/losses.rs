@@ -29,8 +29,10 @@ struct Pass {
     keeps_to_share: bool,
     /// The most seats of a loss that includes the leader.
     with_leader: usize,
-    /// The most seats of any other loss.
+    /// The most seats of any other zone or small provider.
     without_leader: usize,
+    /// The most seats of two zones without the leader. A pair yields before a single zone, since many pairs can take turns at that.
+    pair: usize,
     /// The most seats of a provider that is not small, and whose loss leaves a quorum.
     large_provider: usize,
     /// Whether it stops halfway between the tenth member and the last. Otherwise the few gateways that belong to no
@@ -42,19 +44,22 @@ const STRICT: Pass = Pass {
     keeps_to_share: false,
     with_leader: SAVES,
     without_leader: SAVES,
+    pair: SAVES,
     large_provider: SAVES,
     stops_halfway: true,
 };
 /// Most sets need no fourth seat, and their zones get seats by size.
 const BY_SHARE: [Pass; 2] = [Pass { keeps_to_share: true, ..STRICT }, STRICT];
 /// The others go by the drawn order alone. Fixed shares would leave the fourth seat to the same loss in every slot.
-const YIELDING: [Pass; 4] = [
+const YIELDING: [Pass; 5] = [
     STRICT,
     Pass { with_leader: PASSES_ON, large_provider: PASSES_ON, ..STRICT },
     Pass { with_leader: PASSES_ON, large_provider: RULE.witnesses, ..STRICT },
+    Pass { with_leader: PASSES_ON, pair: PASSES_ON, large_provider: RULE.witnesses, ..STRICT },
     Pass {
         with_leader: PASSES_ON,
         without_leader: PASSES_ON,
+        pair: PASSES_ON,
         large_provider: RULE.witnesses,
         stops_halfway: false,
         ..STRICT
@@ -106,7 +111,8 @@ impl Seating {
         };
         let is_full = |domains: &Domains, loss: [usize; 2]| {
             let has_leader = loss.contains(&domains.by_member[self.leader]);
-            seats(domains, loss) >= if has_leader { pass.with_leader } else { pass.without_leader }
+            let most = if loss[0] == loss[1] { pass.without_leader } else { pass.pair };
+            seats(domains, loss) >= if has_leader { pass.with_leader } else { most }
         };
         let (zones, zone) = (&self.zones, self.zones.by_member[place]);
         let size = zones.all[zone].size;

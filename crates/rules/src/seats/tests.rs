@@ -125,14 +125,16 @@ fn any_set_bears_each_loss_and_keeps_slots_that_save() {
     let random = (0..400).map(|seed| epoch(lopsided(seed, [64, 64, 20, 33, 11][seed as usize % 5]), seed, 256));
     let of_sizes =
         |zones: &[(&str, usize)]| epoch(zones.iter().flat_map(|(zone, size)| vec![zone.to_string(); *size]), 0, 256);
-    let beside_a_large_provider = [
+    let searched = [
         of_sizes(&[("a", 29), ("b", 5), ("c@x", 14), ("d@x", 10), ("e@x", 6)]),
-        of_sizes(&[("a", 30), ("b", 4), ("c@x", 15), ("d@x", 15)]),
+        of_sizes(&[("a", 30), ("b", 9), ("c", 9), ("d", 8), ("e", 8)]),
     ];
+    // Here the large zone and the pairs of small ones compete for every slot.
+    let tight = of_sizes(&[("a", 30), ("b", 4), ("c@x", 15), ("d@x", 15)]);
+    let [small, large] = least_saving_shares(&tight, &duties(LOSS_RULES, &tight)).unwrap();
+    assert!(small >= 20 && large >= 40, "{small} and {large}");
     let mut failed_before = 0;
-    for epoch in
-        [two_small_zones, epoch((0..64).map(across), 0, 256)].into_iter().chain(beside_a_large_provider).chain(random)
-    {
+    for epoch in [two_small_zones, epoch((0..64).map(across), 0, 256)].into_iter().chain(searched).chain(random) {
         let bears = |version| match least_saving_shares(&epoch, &duties(version, &epoch))? {
             [small, large] if small >= 33 && large >= 15 => Ok(()),
             shares => Err(format!("only {shares:?} percent of the slots save")),
