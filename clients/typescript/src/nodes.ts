@@ -53,7 +53,7 @@ export class Nodes {
   ) {
     this.#urls = [...new Set(urls)];
     const [retries, review] = [new Retries(this.#urls), (url: string) => this.#review(url)];
-    const promote = (url: string) => void (url === this.first || this.promote(url));
+    const promote = (url: string) => this.promote(url);
     this.#gateways = { count: this.count, verifier, retries, uploads: new Uploads(), review, promote };
     const bad = this.#urls.find((url) => !isUsable(url));
     if (bad !== undefined) throw new TypeError(`${JSON.stringify(withoutSecrets(bad))} is not an http or https URL`);
@@ -122,7 +122,7 @@ export class Nodes {
   }
 
   promote(url: string) {
-    this.#urls = [url, ...this.#urls.filter((other) => other !== url)];
+    if (url !== this.first) this.#urls = [url, ...this.#urls.filter((other) => other !== url)];
   }
 
   /** Moves a node to the back of the line for reads. */
