@@ -46,6 +46,8 @@ mod replica;
 mod serve;
 #[path = "../../../crates/ledger/src/state.rs"]
 mod state;
+#[path = "../../../crates/ledger/src/underway.rs"]
+mod underway;
 #[path = "../../../crates/ledger/src/unfinished.rs"]
 mod unfinished;
 #[path = "../../../crates/ledger/src/upload/mod.rs"]
