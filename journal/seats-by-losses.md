@@ -47,7 +47,7 @@ Those are searches, and no proof.
 
 A third model then broke O. With zones of 8, 3, 3, 3 and 3, the pairs were kept to three seats until the last pass, in which the large zone nearly always took a fourth. Only 17% of the slots saved without it, against 60% under version 7.
 R lets pairs yield first, since they can take turns: 48% of the slots then save without the large zone, and 44% without the worst pair. For 30, 4, 15 and 15 it moves the worst pair from 40% to 28%, and the large zone from 23% to 49%.
-The unit test had asked 33% and 15% of that layout, and now asks 20% and 40%. Nobody else has tried R. That model's own search under O found 4.6% for a large zone, and 12 slots in 1,000 that fell back to the old caps. We did not search again under R.
+The unit test had asked 33% and 15% of that layout, and now asks 25% and 40%, which is a weaker limit for the pair. A fourth model searched R for a minute. Its worst set, two zones of 30 that three providers cross, leaves 5% of the slots without one of them, where version 7 leaves about 25%. That is open. Under O that set fell back to the old caps in 12 slots of 1,000.
 
 ## What it costs
 

@@ -14,7 +14,7 @@ Both commands asked only at a terminal, each with its own code. They took any ot
 
 One function asks for both, with or without a terminal. Only input that is closed and empty beforehand goes ahead unasked. A `--yes` option would be plainer, but would break every script that follows the manual of 0.6.0.
 
-The first fix took any end of the input for consent. A second model broke it: Ctrl-C at the question ends `ssh`, which closes the pipe, and the order was signed. The command now looks at its input before it asks.
+The first fix took any end of the input for consent. A second model broke it: Ctrl-C at the question ends `ssh`, which closes the pipe, and the order was signed. The command now looks at its input before it asks. A third model saw that a session can also break before the question, so a question that meets a broken pipe is a no.
 
 **Cost.** A script whose input stays open now waits for an answer, and needs `< /dev/null`.
 

@@ -132,7 +132,7 @@ fn any_set_bears_each_loss_and_keeps_slots_that_save() {
     // Here the large zone and the pairs of small ones compete for every slot.
     let tight = of_sizes(&[("a", 30), ("b", 4), ("c@x", 15), ("d@x", 15)]);
     let [small, large] = least_saving_shares(&tight, &duties(LOSS_RULES, &tight)).unwrap();
-    assert!(small >= 20 && large >= 40, "{small} and {large}");
+    assert!(small >= 25 && large >= 40, "{small} and {large}");
     let mut failed_before = 0;
     for epoch in [two_small_zones, epoch((0..64).map(across), 0, 256)].into_iter().chain(searched).chain(random) {
         let bears = |version| match least_saving_shares(&epoch, &duties(version, &epoch))? {

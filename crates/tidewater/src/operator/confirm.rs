@@ -1,6 +1,6 @@
 //! Asking the operator before a step that cannot be taken back.
 
-use std::io::{IsTerminal, Write, stderr, stdin};
+use std::io::{ErrorKind, IsTerminal, Write, stderr, stdin};
 
 use anyhow::Result;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -13,7 +13,10 @@ pub fn confirm(question: &str) -> Result<bool> {
     let (input, mut answer) = (stdin(), String::new());
     let is_scripted =
         !input.is_terminal() && poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&Timespec::default()))? > 0;
-    _ = write!(stderr(), "{question} Type yes: ");
+    if write!(stderr(), "{question} Type yes: ").is_err_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+        // The session was broken off before the question, which has closed the input too.
+        return Ok(false);
+    }
     if input.read_line(&mut answer)? == 0 && is_scripted {
         remark!("the input is closed, so it goes ahead.");
         return Ok(true);

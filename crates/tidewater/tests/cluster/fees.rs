@@ -39,10 +39,10 @@ async fn a_running_chain_gains_fees_and_each_gateway_pays_for_its_own_bytes() {
         matches!(answer.await, Err(Error::Refused(Refusal::AllowanceSpent))).then_some(())
     })
     .await;
+    save(&bench.client("gateway-1"), "within the allowance").await;
     // A gateway meters from the slot before the fees begin, since what it takes then may be ordered under them.
     let refused_in = poor.status().await.unwrap().slot;
     eventually("the fees have begun", async || (ready(funded).await.slot > refused_in).then_some(())).await;
-    save(&bench.client("gateway-1"), "within the allowance").await;
     let (sent, promise) = bench.client("gateway-0").send(&key, 0, &payload[1..], Level::Saved).await.unwrap();
 
     let shown = eventually("its slot is charged", async || {

@@ -49,6 +49,9 @@ async fn an_owner_signs_an_order_in_a_file_and_the_node_shows_it() {
     let mut session = command(dir, &sign("owner")).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     session.stderr.as_mut().unwrap().read_exact(&mut [0; "Sign it?".len()]).unwrap();
     assert!(!session.wait().unwrap().success(), "input that ends at the question is no consent");
+    let (_, unread) = std::io::pipe().unwrap();
+    let broken_off = command(dir, &sign("owner")).stdin(Stdio::null()).stderr(unread).status().unwrap();
+    assert!(!broken_off.success(), "nor is input that has ended with its session");
     for answer in ["n\n", "\n", "y", "no\nyes\n", "Yes\r\n"] {
         fs::write(dir.join("answer"), answer).unwrap();
         let status =
