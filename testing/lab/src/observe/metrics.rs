@@ -19,6 +19,7 @@ const FROM_PEERS: &str = "tidewater_fetched_bytes_total";
 const FETCHED: &str = "tidewater_ledger_fetched_bytes_total";
 const LEDGER_CALLS: &str = "tidewater_ledger_calls_total";
 const HOME_DEPTH: &str = "tidewater_relay_home_depth";
+const CHECKED: &str = "tidewater_api_submitted_total";
 const DATAGRAMS: [&str; 2] = ["tidewater_net_datagrams_sent_total", "tidewater_net_datagrams_received_total"];
 
 /// Values by series, such as `name{label="value"}`.
@@ -47,8 +48,19 @@ pub struct Traffic {
 }
 
 pub fn parse_metrics(text: &str) -> Series {
-    let names =
-        [STAGES, SENT, PAYLOAD, RECEIVED, FROM_PEERS, FETCHED, LEDGER_CALLS, HOME_DEPTH, DATAGRAMS[0], DATAGRAMS[1]];
+    let names = [
+        STAGES,
+        SENT,
+        PAYLOAD,
+        RECEIVED,
+        FROM_PEERS,
+        FETCHED,
+        LEDGER_CALLS,
+        HOME_DEPTH,
+        CHECKED,
+        DATAGRAMS[0],
+        DATAGRAMS[1],
+    ];
     let lines = text.lines().filter(|line| names.iter().any(|name| line.starts_with(name)));
     let series = lines.filter_map(|line| line.rsplit_once(' '));
     series.filter_map(|(series, value)| Some((series.to_owned(), value.parse().ok()?))).collect()
@@ -108,6 +120,16 @@ impl Metrics {
     /// In and out.
     pub fn gateways_datagrams(&self) -> u64 {
         DATAGRAMS.iter().map(|series| self.sum(Role::Gateway, series)).sum()
+    }
+
+    /// Those whose signatures the gateways have checked and found good, repeats included.
+    pub fn submissions_checked(&self) -> u64 {
+        self.sum(Role::Gateway, CHECKED)
+    }
+
+    /// Stands in for the API's counter, which `simulate` does not run.
+    pub fn add_submissions_checked(&mut self, count: u64) {
+        self.add(Role::Gateway.name(), CHECKED, count as f64);
     }
 
     /// In datagrams.

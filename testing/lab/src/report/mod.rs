@@ -166,6 +166,8 @@ pub struct Report {
     /// For each gap of 50 ms or more, the p99 of those due in the second after it.
     pub recovery_p99_ms: Vec<Option<f64>>,
     pub retried: u64,
+    /// Submissions whose signatures the gateways found good, for each saved transaction. Those of hogs count as checked only.
+    pub checked_per_saved: Option<f64>,
     /// How many were ever refused, by reason.
     pub refusals: BTreeMap<String, u64>,
     /// The figures without the ten busiest senders.
@@ -334,6 +336,7 @@ impl Report {
             longest_gap_at_s: gap.map(|gap| gap.start as f64 / 1e3 - scenario.warmup_s),
             recovery_p99_ms: tally.recoveries().map(|waits| waits.quantile_ms(0.99)).collect(),
             retried: tally.retried,
+            checked_per_saved: (saved > 0).then(|| sum.metrics.submissions_checked() as f64 / saved as f64),
             refusals: tally.refusals.clone(),
             small_senders: SmallSenders {
                 offered: small.count(),

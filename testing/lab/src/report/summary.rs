@@ -70,7 +70,8 @@ pub fn summary(report: &Report) -> String {
     let mut lines = Vec::new();
     let mut row = |label: &str, text: String| lines.push(format!("{label:<15}{text}"));
     let outcomes = format!("{saved} saved, {settled} settled, {refused} refused, {unanswered} unanswered");
-    row("transactions", format!("{offered} offered: {outcomes}; {retried} retried"));
+    let checked = figure(report.checked_per_saved);
+    row("transactions", format!("{offered} offered: {outcomes}; {retried} retried; {checked} checked for each saved"));
     if !report.refusals.is_empty() {
         let small = &report.small_senders;
         row("refused once", report.refusals.iter().map(|(why, count)| format!("{why} {count}  ")).collect());

@@ -68,6 +68,8 @@ pub struct Size {
     pub machines: Machines,
     /// What `simulate` gives each follower.
     pub follower_cores: f64,
+    /// What `simulate` gives all gateways and followers together, in place of cores of their own.
+    pub shared_cores: Option<f64>,
 }
 
 /// Whose costs `simulate` charges. A real run has the machines that it has.
@@ -101,6 +103,7 @@ impl Default for Size {
             spare_gateways: 0,
             machines: Machines::Quiet,
             follower_cores: 4.0,
+            shared_cores: None,
         }
     }
 }
@@ -206,6 +209,7 @@ impl Scenario {
         within("cluster.spare_gateways", size.spare_gateways as f64, 0.0, (MAX_GATEWAYS - size.gateways) as f64)?;
         within("cluster.followers", size.followers as f64, 0.0, 60_000.0)?;
         within("cluster.follower_cores", size.follower_cores, 0.01, 4.0)?;
+        size.shared_cores.map_or(Ok(()), |cores| within("cluster.shared_cores", cores, 0.1, 1_024.0))?;
         within("cluster.ledger_replicas", size.ledger_replicas as f64, 1.0, 9.0)?;
         within("cluster.zones", size.zones as f64, 1.0, MAX_GATEWAYS as f64)?;
         let hosted = size.providers.iter().fold(0usize, |sum, count| sum.saturating_add(*count));

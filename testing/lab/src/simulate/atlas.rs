@@ -31,6 +31,8 @@ pub struct Atlas {
     pub surroundings: Surroundings,
     pub costs: &'static Costs,
     pub hosts: usize,
+    /// Whether all hosts have one processor together.
+    pub shares_cores: bool,
     /// The host of each gateway that clients use.
     pub gateways: Vec<usize>,
     /// From zone to zone.
@@ -48,6 +50,7 @@ impl Atlas {
             surroundings: layout.surroundings(),
             costs,
             hosts: layout.nodes.len() * if scenario.has_action(Action::Twin) { 2 } else { 1 },
+            shares_cores: scenario.cluster.shared_cores.is_some(),
             gateways: Vec::new(),
             delays: zones.clone().map(|from| zones.clone().map(|to| delay(from, to)).collect()).collect(),
             zone_of_host: Vec::new(),

@@ -91,6 +91,8 @@ struct State {
     next_round_at: Micros,
     pressed_until: Micros,
     is_open: bool,
+    /// As the API counts them: those that have passed.
+    submissions_checked: u64,
     /// The node's loop, while it waits for something to read or for a check.
     watcher: Option<Waker>,
 }
@@ -160,6 +162,10 @@ impl Door {
         session.unread.extend(transactions);
         state.watcher.take_if(|_| state.round.is_none()).into_iter().for_each(Waker::wake);
         true
+    }
+
+    pub fn submissions_checked(&self) -> u64 {
+        self.state.lock().unwrap().submissions_checked
     }
 
     pub fn callers(&self) -> Vec<Caller> {
@@ -269,6 +275,7 @@ impl State {
                 Err(refusal) => self.refuse(ticket, refusal),
             }
         }
+        self.submissions_checked += passed.len() as u64;
         let tickets: Vec<Ticket> = passed.iter().map(|submission| submission.ticket).collect();
         if !passed.is_empty()
             && let Err(refusal) = core.submit(passed)

@@ -16,6 +16,7 @@ use super::{
     costs::Unit,
     line::Lines,
     process::{Installation, Process},
+    processor::Demand,
     socket::Batch,
     step::{Outward, charge},
 };
@@ -63,10 +64,12 @@ pub struct Counts {
     pub bytes_from_ledger: u64,
     pub bytes_to_followers: u64,
     pub line_drops: u64,
+    pub submissions_checked: u64,
 }
 
 impl Counts {
-    fn add_times(&mut self, process: &Process) {
+    fn add(&mut self, process: &Process) {
+        self.submissions_checked += process.door.submissions_checked();
         self.busy += process.processor.busy;
         self.runnable += process.processor.runnable;
     }
@@ -158,7 +161,7 @@ impl Host {
 
     pub fn counts(&self) -> Counts {
         let mut counts = Counts { line_drops: self.lines.dropped(), ..self.counts };
-        self.process.iter().for_each(|process| counts.add_times(process));
+        self.process.iter().for_each(|process| counts.add(process));
         counts
     }
 
@@ -215,7 +218,7 @@ impl Host {
         self.stopping_by = None;
         let Some(process) = self.process.take() else { return };
         process.door.callers().into_iter().for_each(|caller| self.answer(now, Answers::reset(caller)));
-        self.counts.add_times(&process);
+        self.counts.add(&process);
         self.installation.storage.lock().unwrap().end_process(self.has(Action::PowerLoss));
         process.end();
     }
@@ -269,6 +272,17 @@ impl Host {
         let failure = self.process.as_mut()?.failure()?;
         self.end_process(now);
         Some(failure)
+    }
+
+    pub fn demand(&self) -> Demand {
+        self.process.as_ref().map(|process| process.processor.demand()).unwrap_or_default()
+    }
+
+    /// From `now` on, the threads of all hosts together want this much of the cores that they share.
+    pub fn share_cores(&mut self, now: Nanos, all: Demand) {
+        if let Some(Process { processor, .. }) = &mut self.process {
+            processor.share_with(now, all - processor.demand());
+        }
     }
 
     pub fn due_at(&self) -> Nanos {

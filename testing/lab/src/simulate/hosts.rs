@@ -4,6 +4,8 @@
 //! on another. Zones are further apart than the hosts of one zone, so each zone goes through several short windows
 //! before it has to wait for the others. Parcels change hands between windows, in the order of their senders. So a run
 //! does not depend on how many real threads there are.
+//!
+//! Hosts that share a processor slow each other at once, so those take their steps one by one, on one real thread.
 
 use std::{
     ops::{Deref, DerefMut},
@@ -16,6 +18,7 @@ use super::{
     NEVER, Nanos,
     atlas::Atlas,
     host::{Host, Parcel},
+    processor::Demand,
 };
 
 /// Fewer hosts than this have less to do in a window than it costs to share them out.
@@ -46,6 +49,37 @@ impl Hosts {
     }
 
     pub fn run_until(&mut self, end: Nanos) {
+        if self.atlas.shares_cores {
+            self.run_in_turn(end)
+        } else {
+            self.run_side_by_side(end)
+        }
+        self.now = end;
+    }
+
+    fn run_in_turn(&mut self, end: Nanos) {
+        let hosts = &mut self.hosts;
+        let mut demands = Vec::from_iter(hosts.iter().map(Host::demand));
+        let mut all = demands.iter().fold(Demand::default(), |sum, demand| sum + *demand);
+        hosts.iter_mut().for_each(|host| host.share_cores(self.now, all));
+        let mut due_at = Vec::from_iter(hosts.iter().map(Host::due_at));
+        (0..hosts.len()).for_each(|sender| pass_parcels(hosts, sender, &mut due_at));
+        while let Some((now, number)) = due_at.iter().copied().zip(0..).min().filter(|(at, _)| *at < end) {
+            hosts[number].share_cores(now, all);
+            due_at[number] = hosts[number].run_until(now + 1);
+            pass_parcels(hosts, number, &mut due_at);
+            let before = std::mem::replace(&mut demands[number], hosts[number].demand());
+            if before != demands[number] {
+                all = all - before + demands[number];
+                for busy in (0..hosts.len()).filter(|busy| demands[*busy] != Demand::default()) {
+                    hosts[busy].share_cores(now, all);
+                    due_at[busy] = hosts[busy].due_at();
+                }
+            }
+        }
+    }
+
+    fn run_side_by_side(&mut self, end: Nanos) {
         let Hosts { atlas, hosts, places, .. } = self;
         let mut zones: Vec<Zone> = (0..atlas.zones()).map(|number| Zone::new(number, atlas, places)).collect();
         hosts.iter_mut().for_each(|host| zones[atlas.zone(host.number)].add(host));
@@ -63,7 +97,13 @@ impl Hosts {
             let window_end = end.min(first.saturating_add(atlas.least_delay_between_zones()));
             zones.par_iter_mut().for_each(|zone| zone.run_until(window_end));
         }
-        self.now = end;
+    }
+}
+
+fn pass_parcels(hosts: &mut [Host], sender: usize, due_at: &mut [Nanos]) {
+    for Parcel { to, at, event } in std::mem::take(&mut hosts[sender].outbox) {
+        due_at[to] = at.min(due_at[to]);
+        hosts[to].schedule(at, event);
     }
 }
 

@@ -1,7 +1,9 @@
 //! The threads of one simulated process, on its machine's few cores.
 //!
 //! While more threads can run than there are cores, they share them as the kernel would on average: equally, but for
-//! background threads, which get a ninth of a share.
+//! background threads, which get a ninth of a share. Where nodes share a processor, the other nodes' threads count too.
+
+use std::ops::{Add, Sub};
 
 use tidewater_runtime::{Next, Priority, Step};
 
@@ -16,6 +18,29 @@ pub const CORES: usize = 4;
 const FULL: u64 = 1024;
 /// Its weight for a thread at nice 10.
 const BACKGROUND_WEIGHT: u64 = 110;
+
+/// How many threads want a core.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Demand {
+    ordinary: u64,
+    background: u64,
+}
+
+impl Add for Demand {
+    type Output = Demand;
+
+    fn add(self, other: Demand) -> Demand {
+        Demand { ordinary: self.ordinary + other.ordinary, background: self.background + other.background }
+    }
+}
+
+impl Sub for Demand {
+    type Output = Demand;
+
+    fn sub(self, other: Demand) -> Demand {
+        Demand { ordinary: self.ordinary - other.ordinary, background: self.background - other.background }
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -53,6 +78,9 @@ pub struct Processor {
     /// For each thread, when it goes on if it is not running.
     resumes_at: Vec<Nanos>,
     running: Vec<usize>,
+    own_demand: Demand,
+    /// That of the other processes on the same cores.
+    neighbours_demand: Demand,
     /// The speeds of ordinary and of background threads.
     speeds: (u64, u64),
     /// Each handle's place in `threads`, once its thread has started.
@@ -76,6 +104,8 @@ impl Processor {
             threads: Vec::new(),
             resumes_at: Vec::new(),
             running: Vec::new(),
+            own_demand: Demand::default(),
+            neighbours_demand: Demand::default(),
             speeds: (FULL, FULL),
             places: Vec::new(),
             early_alarms: Vec::new(),
@@ -91,6 +121,17 @@ impl Processor {
     pub fn set_frozen(&mut self, now: Nanos, frozen: bool) {
         self.pass_time(now);
         self.frozen = frozen;
+    }
+
+    pub fn demand(&self) -> Demand {
+        if self.frozen { Demand::default() } else { self.own_demand }
+    }
+
+    /// From `now` on, other processes want this much of the same cores.
+    pub fn share_with(&mut self, now: Nanos, neighbours: Demand) {
+        self.pass_time(now);
+        self.neighbours_demand = neighbours;
+        self.speeds = share_cores(self.hardware.cores, self.own_demand + neighbours);
     }
 
     /// When [`Processor::act`] has something to do.
@@ -174,7 +215,8 @@ impl Processor {
         }
         let background = self.running.iter().filter(|place| self.threads[**place].priority == Priority::Background);
         let background = background.count() as u64;
-        self.speeds = share_cores(self.hardware.cores, self.running.len() as u64 - background, background);
+        self.own_demand = Demand { ordinary: self.running.len() as u64 - background, background };
+        self.speeds = share_cores(self.hardware.cores, self.own_demand + self.neighbours_demand);
     }
 
     fn add_thread(&mut self, step: Option<Step>, priority: Priority, next: Next) -> usize {
@@ -308,8 +350,8 @@ impl Processor {
     }
 }
 
-/// The speeds of so many ordinary and background threads.
-fn share_cores(cores: f64, ordinary: u64, background: u64) -> (u64, u64) {
+/// The speeds of ordinary and of background threads.
+fn share_cores(cores: f64, Demand { ordinary, background }: Demand) -> (u64, u64) {
     let all = (cores * FULL as f64) as u64;
     let weights = ordinary * FULL + background * BACKGROUND_WEIGHT;
     if (ordinary + background) * FULL <= all {

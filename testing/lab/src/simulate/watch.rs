@@ -167,6 +167,9 @@ impl<'a> Watch<'a> {
         };
         let (nodes, mut metrics) =
             (&self.simulation.layout.nodes, Metrics::between(&self.first.metrics, &self.last.metrics));
+        metrics.add_submissions_checked(
+            counts().map(|(first, last)| last.submissions_checked - first.submissions_checked).sum(),
+        );
         for (_, (first, last)) in nodes.iter().zip(counts()).filter(|(node, _)| node.role == Role::Follower) {
             let bytes = last.bytes_from_ledger - first.bytes_from_ledger;
             metrics.add_followers_use_of_ledger(last.ledger_calls - first.ledger_calls, bytes);

@@ -55,10 +55,10 @@ impl World {
                 switches: watch::Sender::default(),
                 hardware: Hardware::draw(
                     atlas.costs,
-                    match layout.nodes[node].role {
+                    layout.scenario.cluster.shared_cores.unwrap_or(match layout.nodes[node].role {
                         Role::Follower => layout.scenario.cluster.follower_cores,
                         _ => super::processor::CORES as f64,
-                    },
+                    }),
                     &mut seeded(layout.scenario.seed, "simulated hardware", node as u64),
                 ),
                 commons: commons.clone(),

@@ -204,7 +204,7 @@ pub fn load_costs(file: &Path) -> Result<()> {
 #[derive(Clone, Copy)]
 pub struct Hardware {
     pub costs: &'static Costs,
-    /// Under one if the node shares a core with others.
+    /// Those that the node has, or shares with all others.
     pub cores: f64,
     slowness_percent: u64,
 }
