@@ -118,12 +118,20 @@ export class Retries {
     return [this.#health(url).failure?.at ?? -1, Number(this.#ranking.rests(now, url))];
   }
 
+  /** A preferred gateway that has failed, if its rest is over and it is due a probe. */
+  #returning(now: number): string | undefined {
+    const preferred = this.urls.slice(0, this.urls.indexOf(this.best(now)));
+    return preferred.find((url) => !this.#ranking.rests(now, url) && this.#health(url).probe(now));
+  }
+
   /** Begins a send, whose `first` offer is then to be made. */
   begin(now: number, bytes: number, patienceMs: number, isHedged: boolean): Attempts {
     this.#ranking.noteSend(now);
     const delayMs = isHedged ? this.#ranking.delayMs : undefined;
-    const url = (delayMs ? this.#ranking.best(now) : undefined) ?? this.best(now);
-    const offer = { url, needsNewConnection: false, at: now, bytes, refund: 0 };
+    const probed = delayMs ? undefined : this.#returning(now);
+    const url = (delayMs ? this.#ranking.best(now) : probed) ?? this.best(now);
+    const needsNewConnection = probed !== undefined && Boolean(this.#health(url).failure?.isSilence);
+    const offer = { url, needsNewConnection, at: now, bytes, refund: 0 };
     return new Attempts(offer, patienceMs, isHedged, now + (delayMs ?? Infinity));
   }
 
@@ -146,8 +154,11 @@ export class Retries {
   }
 
   #lateAt({ latest, patienceMs, silences }: Attempts): number {
-    const [since, turnMs] = this.#health(latest.url).turn(latest, patienceMs);
-    return since + Math.max(turnMs, patienceMs * 2 ** Math.min(silences - 1, 3));
+    const gateway = this.#health(latest.url);
+    const [since, turnMs] = gateway.turn(latest, patienceMs);
+    const lateAt = since + Math.max(turnMs, patienceMs * 2 ** Math.min(silences - 1, 3));
+    const usualMs = gateway.usualMs ?? Math.max(...this.urls.map((url) => this.#health(url).usualMs ?? -1));
+    return silences > 0 || usualMs < 0 ? lateAt : Math.min(lateAt, gateway.silentAt(latest, patienceMs, usualMs));
   }
 
   #hedge(now: number, attempts: Attempts): Offer | undefined {

@@ -18,7 +18,7 @@ const never = () => new Promise<void>(() => undefined);
 /** Sends through gateways that answer as `reply` does. Gives the time that all took, and the place and time of each offer. */
 async function play(
   context: TestContext,
-  { gateways = 8, count = 1000, bytes = 230, gapMs = 0, timeoutMs = 60_000 },
+  { gateways = 8, count = 1000, bytes = 230, gapMs = 0, timeoutMs = 60_000, isHedged = true },
   reply: (place: number) => Promise<void>,
 ) {
   const [run, urls] = [mockTime(context, 10), many(gateways, (place) => `http://g${place}.invalid`)];
@@ -27,7 +27,7 @@ async function play(
     offers.push({ place: urls.indexOf(url), at: performance.now() });
     return reply(urls.indexOf(url));
   };
-  const send = () => nodes.send({ timeoutMs, hedgeMs: 1000 }, { bytes, isHedged: true, attempt, reconnect: () => 0 });
+  const send = () => nodes.send({ timeoutMs, hedgeMs: 1000 }, { bytes, isHedged, attempt, reconnect: () => 0 });
   const { end, ms } = await run(Promise.all(many(count, (n) => after(n * gapMs).then(send))));
   assert.equal(end, "ok");
   return { ms, offers, nodes };
@@ -36,6 +36,23 @@ async function play(
 test("thousands of sends leave a silent gateway after a second", async (context) => {
   const { ms } = await play(context, { count: 3000 }, (place) => (place === 0 ? never() : after(30)));
   assert(ms < 1200, `${ms} ms`);
+});
+
+test("a gateway that stops answering is left within a third of a second", async (context) => {
+  const { offers } = await play(context, { count: 1000, gapMs: 2, isHedged: false }, (place) =>
+    place === 0 && performance.now() > 500 ? never() : after(30),
+  );
+  const lastAt = Math.max(...offers.filter(({ place }) => place === 0).map(({ at }) => at));
+  assert(lastAt < 850, `${lastAt} ms`);
+});
+
+test("sends that are not hedged return to their gateway behind one probe", async (context) => {
+  const isDown = (place: number, at: number) => place === 0 && at > 1000 && at < 10_000;
+  const { offers } = await play(context, { count: 300, gapMs: 100, isHedged: false }, (place) =>
+    isDown(place, performance.now()) ? never() : after(30),
+  );
+  const probes = offers.filter(({ place, at }) => at > 2000 && isDown(place, at));
+  assert.deepEqual([probes.length, offers.at(-1)?.place], [1, 0]);
 });
 
 test("thousands of sends leave a broken connection at once", async (context) => {

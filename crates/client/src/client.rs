@@ -124,7 +124,8 @@ impl Client {
     }
 
     /// How long a gateway may sit on a transaction before the next one is tried. One second by default. It grows to
-    /// four times that while the gateway's usual wait is long.
+    /// four times that while the gateway's usual wait is long. A gateway that stops answering altogether gets a quarter
+    /// of it, or four usual waits.
     pub fn with_patience(self, patience: Duration) -> Client {
         Client { patience, ..self }
     }

@@ -19,7 +19,7 @@ use tidewater_rules::Refusal;
 use self::health::Health;
 use crate::{Error, Ranking, wire::Cause};
 
-/// How long a gateway may be silent, unless a client is told otherwise.
+/// How long a gateway may take over an offer, unless a client is told otherwise. One that stops answering altogether gets less.
 pub const PATIENCE: Duration = Duration::from_secs(1);
 /// The pause after a setback doubles from what the gateway asks for, within these bounds. A gateway may ask for more.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
@@ -181,13 +181,21 @@ impl Retries {
         (self.gateways[place].failed_at(), self.ranking.rests(now, place))
     }
 
-    /// Begins a send of `bytes`. A gateway may be silent for `patience` at least, before another is tried.
+    /// A preferred gateway that has failed, if its rest is over and it is due a probe.
+    fn returning(&mut self, now: Duration) -> Option<usize> {
+        let has_rested = |place: &usize| !self.ranking.rests(now, *place) && self.gateways[*place].may_probe(now);
+        (0..self.best(now)).find(has_rested).filter(|place| self.gateways[*place].probe(now))
+    }
+
+    /// Begins a send of `bytes`. See [`PATIENCE`].
     pub fn begin(&mut self, now: Duration, bytes: usize, patience: Duration, is_hedged: bool) -> (Attempts, Offer) {
         self.ranking.note_send(now);
         let delay = self.ranking.delay().filter(|_| is_hedged);
-        // Only a hedged send goes back to a gateway that has failed, since it loses little if that is still silent.
-        let place = delay.and(self.ranking.best(now)).unwrap_or_else(|| self.best(now));
-        let offer = Offer { place, needs_new_connection: false, at: now, bytes, repairs: None };
+        // Hedged sends all go back to a gateway that has failed, since they lose little if that is still silent. Others send a probe first.
+        let probed = if delay.is_none() { self.returning(now) } else { None };
+        let place = probed.or(delay.and(self.ranking.best(now))).unwrap_or_else(|| self.best(now));
+        let needs_new_connection = probed.is_some() && self.gateways[place].is_silent();
+        let offer = Offer { place, needs_new_connection, at: now, bytes, repairs: None };
         let attempts = Attempts {
             began: now,
             patience,
@@ -231,8 +239,13 @@ impl Retries {
     }
 
     fn late_at(&self, attempts: &Attempts) -> Duration {
-        let (since, patience) = self.gateways[attempts.latest.place].turn(&attempts.latest, attempts.patience);
-        since + patience.max(attempts.patience * (1 << attempts.silences.saturating_sub(1).min(3)))
+        let (Attempts { latest, patience, silences, .. }, gateway) = (attempts, &self.gateways[attempts.latest.place]);
+        let (since, turn) = gateway.turn(latest, *patience);
+        let late_at = since + turn.max(*patience * (1 << silences.saturating_sub(1).min(3)));
+        let usual_wait = gateway.usual_wait.or_else(|| self.gateways.iter().filter_map(|other| other.usual_wait).max());
+        let silent_at =
+            usual_wait.filter(|_| *silences == 0).and_then(|usual| gateway.silent_at(latest, *patience, usual));
+        silent_at.map_or(late_at, |silent_at| silent_at.min(late_at))
     }
 
     fn jittered(&mut self, time: Duration) -> Duration {

@@ -9,6 +9,9 @@ use crate::rpc::upload_time;
 const PROBE_TIME: Duration = Duration::from_millis(500);
 /// Patience grows with the usual wait, to this many times its setting.
 const MOST_PATIENCE: u32 = 4;
+/// A gateway that answers nothing at all is silent after this share of the patience, and this many usual waits.
+const SILENT_SHARE: u32 = 4;
+const SILENT_WAITS: u32 = 4;
 
 #[derive(Clone, Copy)]
 struct Failure {
@@ -25,8 +28,9 @@ pub(super) struct Health {
     /// When the latest offer that it has answered was made, and the latest that it has saved well within the patience.
     last_answered: Option<Duration>,
     last_prompt: Option<Duration>,
+    heard_at: Duration,
     /// Smoothed as TCP does a round trip.
-    usual_wait: Duration,
+    pub usual_wait: Option<Duration>,
     /// Since its last answer.
     failure: Option<Failure>,
     next_probe: Duration,
@@ -36,7 +40,13 @@ impl Health {
     /// When an offer's turn begins, and how long it lasts. The time behind the client's own earlier offers does not count.
     pub fn turn(&self, offer: &Offer, patience: Duration) -> (Duration, Duration) {
         let since = if self.has_passed_over(offer) { offer.at } else { offer.at.max(self.served_until) };
-        (since, (2 * self.usual_wait).clamp(patience, MOST_PATIENCE * patience))
+        (since, (2 * self.usual_wait.unwrap_or_default()).clamp(patience, MOST_PATIENCE * patience))
+    }
+
+    /// When it will have been silent for too long, if it answers nothing more. An offer that it has passed over shows no silence.
+    pub fn silent_at(&self, offer: &Offer, patience: Duration, usual_wait: Duration) -> Option<Duration> {
+        let silence = (patience / SILENT_SHARE).max(SILENT_WAITS * usual_wait) + upload_time(2 * offer.bytes);
+        (!self.has_passed_over(offer)).then_some(offer.at.max(self.heard_at) + silence)
     }
 
     pub fn has_passed_over(&self, offer: &Offer) -> bool {
@@ -71,6 +81,7 @@ impl Health {
     pub fn note_refusal(&mut self, now: Duration, offer: &Offer) {
         // An answer accounts for no more time than the slowest line needs, so a gateway that trickles still becomes late.
         self.served_until = now.min(self.served_until.max(offer.at) + upload_time(2 * offer.bytes));
+        self.heard_at = now;
         self.last_answered = self.last_answered.max(Some(offer.at));
         self.forgive();
     }
@@ -79,7 +90,7 @@ impl Health {
     pub fn note_promise(&mut self, now: Duration, offer: &Offer, patience: Duration) -> bool {
         let (wait, is_cleared) = (now - offer.at, self.failure.is_some_and(|failure| failure.is_first));
         self.note_refusal(now, offer);
-        self.usual_wait = (7 * self.usual_wait + wait) / 8;
+        self.usual_wait = Some((7 * self.usual_wait.unwrap_or(wait) + wait) / 8);
         self.last_prompt = self.last_prompt.max((wait < patience).then_some(offer.at));
         is_cleared
     }

@@ -89,14 +89,29 @@ fn saves(at: Duration) -> Reply {
 }
 
 #[test]
-fn thousands_of_sends_leave_a_silent_gateway_after_one_patience() {
+fn thousands_of_sends_leave_a_silent_gateway_within_a_third_of_a_second_if_it_has_answered_before() {
     for is_hedged in [false, true] {
         let played = play(8, is_hedged, evenly(5_000, 4), |place, at| saves(at).filter(|_| place > 0 || at < SECOND));
         assert_eq!(played.waits.len(), 20_000);
-        assert!(played.longest_wait() < 1_100 * MS, "{:?}", played.longest_wait());
+        // The probe and the move each take a wait of 30 ms.
+        assert!(played.longest_wait() < 360 * MS, "{:?}", played.longest_wait());
     }
     let played = play(8, true, at_once(5_000), |place, at| saves(at).filter(|_| place > 0));
     assert!(played.waits.len() == 5_000 && played.longest_wait() < 1_100 * MS, "{:?}", played.longest_wait());
+}
+
+#[test]
+fn a_distant_gateway_is_not_taken_for_silent() {
+    let played = play(8, false, evenly(1, 20), |_, at| saves(at + 700 * MS));
+    assert_eq!((played.waits.len(), played.offers.len()), (20, 20));
+}
+
+#[test]
+fn sends_that_are_not_hedged_return_to_their_gateway_behind_one_probe() {
+    let is_down = |place, at: Duration| place == 0 && (1..10).contains(&at.as_secs());
+    let played = play(8, false, evenly(100, 30), |place, at| saves(at).filter(|_| !is_down(place, at)));
+    let late = played.waits.range(200..).filter(|(_, wait)| **wait > 30 * MS).count();
+    assert_eq!((played.waits.len(), late, played.offers.last().unwrap().place), (3_000, 1, 0));
 }
 
 #[test]

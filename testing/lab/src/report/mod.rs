@@ -57,6 +57,8 @@ pub struct Second {
     pub p99: Option<f64>,
     pub max: Option<f64>,
     pub ever_refused: u64,
+    /// By how many entries the saved log grew in this second, whenever those were due.
+    pub log_growth: u64,
     pub small_senders_p99: Option<f64>,
     pub settle_p99_s: Option<f64>,
     #[serde(flatten)]
@@ -283,6 +285,7 @@ impl Report {
         let second = |second: u64| {
             let of = tally.by_second.get(&second).cloned().unwrap_or_default();
             let Percentiles { p50, p99, max, .. } = Percentiles::from(&of.waits);
+            let start_us = measured.start + 1_000_000 * second;
             Second {
                 second,
                 offered: of.waits.count(),
@@ -291,6 +294,7 @@ impl Report {
                 p99,
                 max,
                 ever_refused: of.ever_refused,
+                log_growth: sum.saving.growth(&(start_us..start_us + 1_000_000)),
                 small_senders_p99: of.small_senders.quantile_ms(0.99),
                 settle_p99_s: settle_p99_s(&of),
                 sizes: sum.sizes.get(second as usize).cloned().unwrap_or_default(),

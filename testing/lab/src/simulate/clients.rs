@@ -54,10 +54,6 @@ impl Stream for Submissions {
         self.caller.stream
     }
 
-    fn is_congested(&self) -> bool {
-        false
-    }
-
     fn is_full(&self) -> bool {
         false
     }
