@@ -238,16 +238,21 @@ impl Transaction {
         Transaction::check_each(chain, slice::from_ref(self))[0]
     }
 
+    /// Spares it the check of its signature. Only for one whose id, which covers the signature, is that of a checked transaction.
+    pub fn mark_as_checked(&self) {
+        self.checked.set();
+    }
+
     /// [`Transaction::check`] for each, in one batch.
     pub fn check_each(chain: &ChainId, transactions: &[Transaction]) -> Vec<Result<(), Refusal>> {
         let mut verdicts = vec![Ok(()); transactions.len()];
         let (mut batch, mut owners) = (Batch(Vec::with_capacity(verdicts.len())), Vec::with_capacity(verdicts.len()));
         for (n, transaction) in transactions.iter().enumerate() {
-            if transaction.fields().is_for(chain) {
+            if !transaction.fields().is_for(chain) {
+                verdicts[n] = Err(Refusal::WrongChain);
+            } else if !transaction.checked.is_set() {
                 transaction.fields().collect(&transaction.bytes, &mut batch);
                 owners.push(n);
-            } else {
-                verdicts[n] = Err(Refusal::WrongChain);
             }
         }
         for failed in chain.failures(&batch.0) {

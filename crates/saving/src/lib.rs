@@ -54,7 +54,7 @@ pub use self::{
     uplink::Uplink,
 };
 use self::{
-    ingress::{order::Successors, overdue, pending::Outbox, refused::Refused},
+    ingress::{order::Successors, pending::Outbox},
     leader::proposal_window::RelayLag,
     slots::Slots,
     witness::receipt::ReceiptSender,
@@ -73,8 +73,6 @@ pub struct Saving {
     receipts: ReceiptSender,
     outbox: Outbox,
     successors: Successors,
-    refused: Refused,
-    turn: overdue::Turn,
     /// The bytes that the log has taken, under any leader.
     logged: MovingAverage,
     relay_lag: RelayLag,
@@ -94,8 +92,6 @@ impl Saving {
             receipts: ReceiptSender::default(),
             outbox: Outbox::new(ctx.random()),
             successors: Successors::default(),
-            refused: Refused::default(),
-            turn: overdue::Turn::default(),
             logged: MovingAverage::default(),
             relay_lag: RelayLag::default(),
             stalled_at: Moment::START,

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use tidewater_fees::{Payer, Pledge, fees_of, has_left};
 use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Predecessor, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
-use super::fair_queue::{Service, Usage, Windows};
+use super::{
+    deadline::Deadline,
+    fair_queue::{Service, Usage, Windows},
+};
 use crate::{BEHIND, Client, Context, Placed, Saving, Scope, Submission, View, fees::Funded};
 use tidewater_messages::Output;
 use tidewater_safety::Chain;
-use tidewater_time::Span;
 
-/// With no new saved fragment for this long, the log stands still.
-const STALLED: Span = Span::from_ms(80);
 /// The last of this many parts of the backlog's limit is kept for small senders.
 const BACKLOG_PARTS: u64 = 8;
 /// Those that an earlier process has answered.
@@ -156,17 +156,19 @@ impl Saving {
     }
 
     /// Refuses, by their places, those of one client's transactions that cannot be taken now whatever their signatures.
-    pub fn screen(&mut self, scope: &Scope, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+    /// Those that the gateway or its log has already are marked, so that their signatures are not checked again.
+    pub fn screen(&self, scope: &Scope, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
         let (conditions, mut ahead, mut refused) = (self.conditions(scope), Usage::default(), Vec::new());
         for (place, transaction) in transactions.iter().enumerate() {
-            if self.outbox.holds(&transaction.id()) {
+            if self.outbox.holds(&transaction.id()) || self.has_in_line(transaction.into()) {
+                transaction.mark_as_checked();
                 continue;
             }
             match self.judge(scope, &conditions, client, transaction, Some(&ahead)) {
                 Verdict::Take => ahead.add(transaction),
-                Verdict::Refuse(_) if self.has_in_line(transaction.into()) => {}
+                Verdict::Found(_) => transaction.mark_as_checked(),
                 Verdict::Refuse(refusal) if refusal.retry_after_ms().is_some() => refused.push((place, refusal)),
-                Verdict::Found(_) | Verdict::Refuse(_) => {}
+                Verdict::Refuse(_) => {}
             }
         }
         refused
@@ -194,13 +196,12 @@ impl Saving {
     fn conditions(&self, scope: &Scope) -> Conditions {
         let Scope { ctx, chain, .. } = scope;
         let send_window = &self.outbox.send_window;
-        let stalled_at = if ctx.since(chain.progress_at) >= STALLED { ctx.now } else { self.stalled_at };
         Conditions {
             closed: self.closed(scope.ctx, scope.chain, scope.view),
             service: Service {
                 windows: Windows::new(send_window.uncongested_bytes(), send_window.base_trip()),
                 trip: send_window.base_trip(),
-                stalled_at,
+                deadline: Deadline::new(send_window.trip()),
             },
             now_slot: coming_slot(ctx, chain, scope.view),
         }
@@ -221,7 +222,7 @@ impl Saving {
 
     /// For a transaction that is not in flight, if `ahead` joins its client's queue before it. One that hurries has no queue.
     fn judge(
-        &mut self,
+        &self,
         scope: &Scope,
         conditions: &Conditions,
         client: Client,
@@ -230,13 +231,6 @@ impl Saving {
     ) -> Verdict {
         let (expiry, clients) = (transaction.fields().expiry(), &self.outbox.clients);
         let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
-        self.refused.age(scope.ctx.now);
-        let is_repeat = self.refused.contains(&transaction.id());
-        let (send_window, mut service) = (&self.outbox.send_window, conditions.service);
-        // A queue that has overflowed is served at its present pace, and shares that with others' retries once the flood is over.
-        if clients.has_overflowed(client) {
-            service.trip = 2 * send_window.trip();
-        }
         let refusal = match (self.judge_by_log(scope.chain, transaction), conditions.closed) {
             (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,
             (_, Some(closed)) => closed,
@@ -244,21 +238,12 @@ impl Saving {
             _ if expiry > scope.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
             _ => match ahead {
                 Some(ahead) if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
-                Some(ahead) if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, service) => {
-                    Refusal::Overloaded
-                }
-                Some(ahead)
-                    if is_repeat && !clients.has_spare_send_window(client, ahead, send_window.prompt_bytes()) =>
-                {
+                Some(ahead) if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, conditions.service) => {
                     Refusal::Overloaded
                 }
                 _ => return Verdict::Take,
             },
         };
-        if refusal == Refusal::Overloaded {
-            self.outbox.clients.note_overflow(client);
-            self.refused.insert(scope.ctx.now, &transaction.id());
-        }
         Verdict::Refuse(unless_in_doubt(scope, refusal))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! What the send window does not cover is held here, in a queue for each client, and the queues are served evenly by bytes
 //! (start-time fair queueing). A client within its even share is never held, so it does not wait behind another's bytes.
-//! Past what the network can carry, a quick refusal is better than a late answer, so a queue has room for a limited wait.
+//! Past what the network can carry, a quick refusal is better than a late answer, so a queue has room for what it serves by the
+//! [deadline](super::deadline).
 
 use std::{
     collections::{BTreeSet, VecDeque, hash_map::Entry},
@@ -13,16 +14,18 @@ use foldhash::HashMap;
 use tidewater_fees::SharedBucket;
 use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, PublicKey, Transaction};
 
-use super::allowance::{ADDRESS_BYTES_PER_S, Allowances};
+use super::{
+    allowance::{ADDRESS_BYTES_PER_S, Allowances},
+    deadline::{Deadline, Drain, Pace},
+};
 use crate::{Client, Submission, fees::Funded};
 use tidewater_time::{MS, Moment, Span};
 
 const MAX_WAITING: usize = 100_000;
 const MAX_WAITING_BYTES: usize = 48 << 20;
-/// A client is refused while its oldest has been held for this long, or it has as much held as an open window serves in
-/// that time. A refused user tries again, so refusing helps only when a backlog does not clear by itself.
-pub(crate) const MAX_SOJOURN: Span = Span::from_ms(1_000);
-/// A sender with fewer than this waiting is small. It gets twice the room, since a client may be a proxy for many.
+/// Finding what is overdue takes a look at every client, so it is not done more often.
+const SWEEP_EVERY: Span = Span::from_ms(20);
+/// A sender with fewer than this waiting is small.
 const SMALL: usize = 16;
 
 /// How much may pass the queues as urgent, and for how long that is saved up. It is about 700 cancels a second.
@@ -144,17 +147,16 @@ struct Account {
     in_flight_bytes: usize,
     /// Its place among the queues, which each byte that leaves its own moves back.
     turn: u64,
-    /// It has been refused since its queue began.
-    has_overflowed: bool,
+    /// `None` unless its queue has begun and has not been served to its end. Refusing what is overdue does not serve it.
+    drain: Option<Drain>,
 }
 
-/// How fast the queues are served when nothing is congested.
+/// How fast the queues are served when nothing is congested, and how long they may hold a submission.
 #[derive(Clone, Copy)]
 pub(crate) struct Service {
     pub windows: Windows,
     pub trip: Span,
-    /// When the whole log last stood still. Until that ends, transactions wait for the takeover rather than be refused.
-    pub stalled_at: Moment,
+    pub deadline: Deadline,
 }
 
 #[derive(Default)]
@@ -174,6 +176,8 @@ pub(crate) struct Clients {
     turn: u64,
     /// How many clients have something held.
     holding: usize,
+    /// Nothing that is held came before this.
+    oldest_at: Moment,
     waiting: Usage,
     in_flight_bytes: usize,
     /// The part of that which other gateways have appealed.
@@ -243,13 +247,13 @@ impl Clients {
         if !fits(|amount| amount.count, MAX_WAITING) || !fits(|amount| amount.bytes, MAX_WAITING_BYTES) {
             return false;
         }
-        let max_sojourn = if self.is_small(new, ahead) { 2 * MAX_SOJOURN } else { MAX_SOJOURN };
-        let oldest = account.and_then(|account| account.held.front());
-        let sojourn = oldest.map_or(Span::ZERO, |(came_at, _)| now.since(service.stalled_at.max(*came_at)));
-        let share = service.windows.all_bytes / (self.holding + usize::from(oldest.is_none()));
+        let is_holding = account.is_some_and(|account| !account.held.is_empty());
+        let share = service.windows.all_bytes / (self.holding + usize::from(!is_holding));
+        let uncongested = Pace { bytes: share.min(service.windows.of(client)), time: service.trip };
+        let measured = account.and_then(|account| account.drain?.pace(now));
         let held_bytes = own.bytes - self.in_flight_of(client) + ahead.total.bytes;
-        let is_short = held_bytes as u64 * service.trip <= share.min(service.windows.of(client)) as u64 * max_sojourn;
-        service.stalled_at == now || (sojourn <= max_sojourn && is_short)
+        let longest_hold = service.deadline.longest_hold(self.is_small(new, ahead));
+        measured.into_iter().chain([uncongested]).all(|pace| pace.serves(held_bytes, longest_hold))
     }
 
     /// Whether an urgent submission may pass the queues. It passes nothing of its own connection.
@@ -261,20 +265,6 @@ impl Clients {
         self.connections.of((client, connection)) == 0
             && !self.held_up.contains(&client)
             && self.urgent.take(now, client, transaction.bytes().len() as u64, URGENT_BYTES_PER_S, URGENT_BURST)
-    }
-
-    pub fn note_overflow(&mut self, client: Client) {
-        self.accounts.entry(client).and_modify(|account| account.has_overflowed = true);
-    }
-
-    pub fn has_overflowed(&self, client: Client) -> bool {
-        self.accounts.get(&client).is_some_and(|account| account.has_overflowed && !account.held.is_empty())
-    }
-
-    /// Whether `client` can send more and still leave new transactions a quarter of the send window.
-    pub fn has_spare_send_window(&self, client: Client, ahead: &Usage, send_window_bytes: usize) -> bool {
-        self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
-            && self.used_bytes(client) + ahead.total.bytes < send_window_bytes / 4 * 3
     }
 
     /// How much of the send window is taken, for `client`. Appeals get what its own clients leave, and take nothing from them.
@@ -314,11 +304,13 @@ impl Clients {
         let is_first = self.accounts.get(&client).is_none_or(|account| account.held.is_empty());
         if is_first && self.covers(client, &submission.transaction, windows) {
             self.allowances.spend(client, submission.transaction.bytes().len());
+            self.accounts.entry(client).and_modify(|account| account.drain = None);
             return Some(submission);
         }
         let account = self.accounts.entry(client).or_default();
+        account.drain.get_or_insert(Drain::new(now)).forget_old(now);
         if is_first {
-            (account.turn, account.has_overflowed) = (account.turn.max(self.turn), false);
+            account.turn = account.turn.max(self.turn);
             self.turns.insert((account.turn, client));
             self.holding += 1;
         }
@@ -349,16 +341,24 @@ impl Clients {
             let account = self.accounts.get_mut(&client)?;
             let (_, submission) = account.held.pop_front()?;
             account.turn = self.turn + bytes as u64;
-            self.holding -= usize::from(account.held.is_empty());
+            account.drain.iter_mut().for_each(|drain| drain.add(bytes));
+            if account.held.is_empty() {
+                account.drain = None;
+                self.holding -= 1;
+            }
             self.end_hold(&submission);
             self.allowances.spend(client, bytes);
             return Some(submission);
         }
     }
 
-    /// Takes out all that came before `moment` and is still held.
+    /// Takes out all that came before `moment` and is still held, unless that has just been done.
     pub fn take_held_before(&mut self, moment: Moment) -> Vec<Funded> {
         let mut taken = Vec::new();
+        if self.holding == 0 || moment < self.oldest_at + SWEEP_EVERY {
+            return taken;
+        }
+        self.oldest_at = moment;
         for (client, account) in self.accounts.iter_mut().filter(|(_, account)| !account.held.is_empty()) {
             let count = account.held.partition_point(|(came_at, _)| *came_at < moment);
             taken.extend(account.held.drain(..count).map(|(_, submission)| submission));

@@ -2,9 +2,8 @@
 
 pub mod admit;
 pub mod allowance;
+pub mod deadline;
 pub mod fair_queue;
 pub mod order;
-pub mod overdue;
 pub mod pending;
-pub mod refused;
 pub mod submission;

@@ -1,9 +1,14 @@
 //! How clients share a gateway's send window and its room.
 
+use std::collections::VecDeque;
+
 use tidewater_rules::Refusal;
 
 use super::*;
-use crate::ingress::fair_queue::{Clients, Service, Usage, Windows};
+use crate::ingress::{
+    deadline::Deadline,
+    fair_queue::{Clients, Service, Usage, Windows},
+};
 use tidewater_time::{Moment, Span};
 
 const TRIP: Span = Span::from_ms(25);
@@ -16,6 +21,11 @@ fn submission(client: Client, sender: GatewayId, payload_bytes: usize) -> Submis
 
 fn unfunded(submission: Submission) -> crate::fees::Funded {
     crate::fees::Funded { submission, payer: tidewater_fees::Payer::Nobody }
+}
+
+/// With a deadline of 2 s.
+fn service(windows: Windows) -> Service {
+    Service { windows, trip: TRIP, deadline: Deadline::new(Span::ZERO) }
 }
 
 /// Says whether it is sent at once.
@@ -67,7 +77,7 @@ fn an_address_has_a_window_of_its_own_and_nobody_waits_behind_it() {
 #[test]
 fn a_light_client_passes_a_full_window_and_full_queues() {
     let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
-    let service = Service { windows, trip: TRIP, stalled_at: Moment::START };
+    let service = service(windows);
     (0..5).for_each(|n| {
         _ = fill(&mut clients, Moment::from_micros(1), &submission(Client::Address(n), 1, 1_000), service)
     });
@@ -103,26 +113,18 @@ fn nothing_is_forwarded_behind_a_transaction_that_dwarfs_the_send_window() {
 }
 
 #[test]
-fn a_queue_has_room_for_a_second_and_for_small_senders_two() {
+fn a_new_queue_has_room_for_what_an_open_window_serves_in_time_and_more_for_small_senders() {
     let (mut clients, new) = (Clients::default(), submission(CLIENT, 1, 1_000));
-    let windows = Windows::new(100 * new.transaction.bytes().len(), TRIP);
-    let service = Service { windows, trip: TRIP, stalled_at: Moment::START };
-    // One trip in flight, and forty held.
-    assert_eq!(fill(&mut clients, Moment::from_micros(1), &new, service), 4_101);
-    assert_eq!(fill(&mut clients, Moment::from_micros(1), &submission(CLIENT, 2, 1_000), service), 16);
-    (0..3_000).for_each(|_| drop(clients.release(Windows::new(2 << 20, TRIP))));
-    let has_room = |ms, stalled_ms| {
-        let service = Service { stalled_at: Moment::from_ms(stalled_ms), ..service };
-        clients.has_room_for(Moment::from_ms(ms), CLIENT, &new.transaction, &Usage::default(), service)
-    };
-    assert_eq!([has_room(900, 0), has_room(1_100, 0), has_room(1_100, 600)], [true, false, true]);
+    let service = service(Windows::new(100 * new.transaction.bytes().len(), TRIP));
+    // One trip in flight, and fifty held.
+    assert_eq!(fill(&mut clients, Moment::START, &new, service), 5_101);
+    assert_eq!(fill(&mut clients, Moment::START, &submission(CLIENT, 2, 1_000), service), 16);
 }
 
 #[test]
-fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
-    let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
-    let service = Service { windows, trip: TRIP, stalled_at: Moment::from_micros(5) };
-    let taken = [0, 1].map(|n| fill(&mut clients, service.stalled_at, &submission(Client::Address(n), 1, 0), service));
+fn a_client_gets_half_of_the_memory_whatever_its_keys() {
+    let (mut clients, service) = (Clients::default(), service(Windows::new(2 << 20, TRIP)));
+    let taken = [0, 1].map(|n| fill(&mut clients, Moment::START, &submission(Client::Address(n), 1, 0), service));
     assert_eq!(taken, [50_000, 25_000]);
 }
 
@@ -159,94 +161,95 @@ fn a_stall_leaves_little_for_the_next_leader_to_be_sent_at_once() {
     assert!(rig.saving.outbox.clients.in_flight_bytes() < 128 << 10);
 }
 
-#[test]
-fn what_was_refused_gets_only_spare_send_window() {
-    let mut rig = Rig::voting();
-    let all = rig.transactions(300, 1_000);
-    all[..2].iter().for_each(|transaction| rig.saving.refused.insert(rig.base.ctx.now, &transaction.id()));
-    rig.base.chain.progress_at = rig.base.ctx.now;
-    for transaction in [0].into_iter().chain(2..200).chain([1, 200]).map(|n| all[n].clone()) {
-        rig.admit(vec![Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }]);
-    }
-    assert_eq!([0, 1, 200].map(|n| rig.saving.outbox.holds(&all[n].id())), [true, false, true]);
+/// What became of the submissions of [`offer`], each with the millisecond in which it came.
+#[derive(Default)]
+struct Fates {
+    refused_at_once: Vec<u64>,
+    /// These two also have how long each was held.
+    refused_later: Vec<(u64, u64)>,
+    forwarded: Vec<(u64, u64)>,
 }
 
-fn grow(rig: &mut Rig, after_ms: u64, slot: u64) {
-    rig.base.ctx.now += after_ms * MS;
-    let mut best = Certificate::clone(rig.base.chain.best());
-    best.header.header.slot = Slot(slot);
-    rig.base.chain.certify(&mut rig.base.ctx, Arc::new(best));
-    rig.base.chain.progress_at = rig.base.ctx.now;
-    rig.with(|saving, scope| saving.release_held(scope));
-}
-
-/// Says how many are refused and how many still wait, once a turn in which the log grew for `growing_ms` has ended.
-fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
-    let mut rig = Rig::voting();
-    rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
-    let all = rig.transactions(110, 1_000);
-    let submit = |rig: &mut Rig, some: &[Transaction]| {
-        for transaction in some.iter().cloned() {
-            rig.with(|saving, scope| {
-                saving.submit(
-                    scope,
-                    unfunded(Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }),
-                )
-            });
+/// One sender offers 1,000 bytes each millisecond, for `ms` in all. `saves` says how many are saved in each millisecond.
+fn offer(ms: u64, saves: impl Fn(u64) -> usize) -> Fates {
+    let (mut rig, mut fates) = (Rig::voting(), Fates::default());
+    let (all, mut held, mut in_flight) = (rig.transactions(ms as _, 1_000), VecDeque::new(), VecDeque::new());
+    for (now, transaction) in (0..).zip(all.iter().cloned()) {
+        rig.base.ctx.now += MS;
+        // Only the queue is under test, so the window never learns of these.
+        for saved in in_flight.drain(..saves(now).min(in_flight.len())) {
+            rig.saving.outbox.clients.resolved(CLIENT, saved);
         }
-    };
-    submit(&mut rig, &all[..100]);
-    grow(&mut rig, 5_000, 1);
-    submit(&mut rig, &all[100..]);
-    grow(&mut rig, growing_ms, 1);
-    grow(&mut rig, 3_000, 2);
-    let is_refusal = |output: &&Output| matches!(output, Output::Refused { refusal: Refusal::Overloaded, .. });
-    (rig.base.ctx.outputs().iter().filter(is_refusal).count(), rig.saving.outbox.clients.waiting())
+        rig.admit(vec![Submission { ticket: now, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }]);
+        held.push_back(now);
+        for output in rig.base.ctx.outputs().drain(..) {
+            let Output::Refused { ticket, refusal } = output else { continue };
+            assert!(refusal == Refusal::Overloaded && !rig.saving.outbox.holds(&all[ticket as usize].id()));
+            held.retain(|came| *came != ticket);
+            if ticket == now {
+                fates.refused_at_once.push(now)
+            } else {
+                fates.refused_later.push((ticket, now - ticket))
+            }
+        }
+        while let Some(came) = held.pop_front_if(|came| rig.saving.outbox.holds(&all[*came as usize].id())) {
+            fates.forwarded.push((came, now - came));
+            in_flight.push_back(&all[came as usize]);
+        }
+    }
+    fates
 }
 
 #[test]
-fn what_is_held_through_a_whole_turn_is_refused_and_a_stall_refuses_nothing() {
-    // Four are in flight, and ten came during the turn.
-    assert_eq!(after_a_turn_on_a_narrow_line(1_900), (96, 14));
-    assert_eq!(after_a_turn_on_a_narrow_line(700), (96, 14));
-    assert_eq!(after_a_turn_on_a_narrow_line(100), (0, 110));
+fn a_takeover_of_a_second_refuses_nothing() {
+    let fates = offer(4_000, |ms| if (1_000..2_000).contains(&ms) { 0 } else { 2 });
+    assert_eq!((fates.refused_at_once.len(), fates.refused_later.len(), fates.forwarded.len()), (0, 0, 4_000));
+    assert!(fates.forwarded.iter().any(|(_, held_ms)| *held_ms > 900));
 }
 
 #[test]
-fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
+fn a_long_stall_holds_nothing_past_the_deadline_and_its_end_ends_the_refusals() {
+    let Fates { refused_at_once, refused_later, forwarded } = offer(8_000, |ms| if ms < 7_000 { 0 } else { 2 });
+    assert!(refused_later.iter().all(|(_, held_ms)| (1_975..=2_000).contains(held_ms)), "{refused_later:?}");
+    assert!(forwarded.iter().all(|(_, held_ms)| *held_ms <= 2_000));
+    assert!((1_000..1_010).contains(&refused_later.len()), "only those of the first second wait in vain");
+    assert!(refused_at_once[0] > 1_000 && refused_at_once.last() <= Some(&7_000));
+    assert_eq!(refused_at_once.len() + refused_later.len() + forwarded.len(), 8_000);
+}
+
+/// Short gaps in saving must not pass for takeovers.
+#[test]
+fn an_overload_with_gaps_is_refused_at_once_and_the_rest_waits_little_over_a_second() {
+    let Fates { refused_at_once, refused_later, forwarded } = offer(8_000, |ms| usize::from(ms % 200 < 100));
+    assert_eq!(refused_later, []);
+    assert!(refused_at_once[0] > 2_000 && forwarded.len() >= 4_000);
+    assert!(forwarded.iter().all(|(_, held_ms)| *held_ms < 1_500), "{:?}", forwarded.iter().max_by_key(|one| one.1));
+}
+
+#[test]
+fn a_refused_transaction_that_comes_again_queues_like_any_other() {
     let mut rig = Rig::voting();
     rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
     let all = rig.transactions(100, 1_000);
-    for transaction in all.iter().cloned() {
-        rig.with(|saving, scope| {
-            saving.submit(
-                scope,
-                unfunded(Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }),
-            )
-        });
-    }
-    grow(&mut rig, 1, 1);
-    grow(&mut rig, 900, 1);
-    rig.base.ctx.saving.uplink.limit_bytes_per_s = None;
-    grow(&mut rig, 900, 2);
-    assert_eq!(all.iter().filter(|transaction| rig.saving.outbox.holds(&transaction.id())).count(), 4);
+    let submit = |transaction| Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction };
+    let waiting = [0, 2_000].map(|ms| {
+        rig.base.ctx.now += ms * MS;
+        rig.with(|saving, scope| saving.release_held(scope));
+        all[..4].iter().filter(|_| ms > 0).for_each(|sent| rig.saving.outbox.clients.resolved(CLIENT, sent));
+        let before = rig.saving.outbox.clients.waiting();
+        rig.admit(all.iter().cloned().map(submit).collect());
+        rig.saving.outbox.clients.waiting() - before
+    });
+    assert_eq!(waiting, [100, 96]);
 }
 
-/// If it were forwarded now, it would have only the next turn, and could not be refused any more.
+/// If it were forwarded later, it would have only the next turn, and could not be refused any more.
 #[test]
-fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
+fn what_a_turn_can_no_longer_save_is_refused_even_if_room_opens() {
     let refused_after = |trip_ms: u64| {
         let mut rig = Rig::voting();
-        rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
-        for transaction in rig.transactions(100, 1_000) {
-            rig.with(|saving, scope| {
-                saving.submit(
-                    scope,
-                    unfunded(Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }),
-                )
-            });
-        }
-        let ctx = &mut rig.base.ctx;
+        let ctx = &mut rig.base.ctx.saving;
+        ctx.uplink.limit_bytes_per_s = Some(125_000);
         for _sample in 0..2 {
             ctx.now += trip_ms * MS;
             rig.saving.outbox.send_window.saved(
@@ -254,16 +257,44 @@ fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
                 Slot(1),
                 ctx.now.saturating_sub(trip_ms * MS),
                 4_000,
-                &ctx.saving.uplink,
+                &ctx.uplink,
             );
         }
-        grow(&mut rig, 1, 1);
-        (1..=20).map(|step| 100 * step).find(|_| {
-            grow(&mut rig, 100, 1);
+        for transaction in rig.transactions(100, 1_000) {
+            let submission = Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction };
+            rig.with(|saving, scope| saving.submit(scope, unfunded(submission)));
+        }
+        let in_flight = rig.saving.outbox.clients.in_flight_bytes();
+        let refused_ms = (1..=20).map(|step| 100 * step).find(|_| {
+            rig.base.ctx.now += 100 * MS;
+            rig.with(|saving, scope| saving.release_held(scope));
             rig.saving.outbox.clients.waiting() < 100
-        })
+        });
+        rig.base.ctx.saving.uplink.limit_bytes_per_s = None;
+        rig.with(|saving, scope| saving.release_held(scope));
+        assert_eq!(rig.saving.outbox.clients.in_flight_bytes(), in_flight);
+        refused_ms
     };
-    assert_eq!([25, 600, 1_400].map(refused_after), [2_000, 1_400, 1_000].map(Some));
+    assert_eq!([25, 650, 1_400].map(refused_after), [2_000, 1_400, 1_100].map(Some));
+}
+
+#[test]
+fn the_screen_spares_only_known_transactions_their_check() {
+    let mut rig = Rig::voting();
+    // Each has a wrong signature, so only a skipped check can pass it.
+    let forged = Vec::from_iter(rig.transactions(3, 0).iter().map(|transaction| {
+        let mut bytes = transaction.bytes().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        Transaction::parse(bytes.into()).unwrap()
+    }));
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &forged[..1]);
+    rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
+    let transaction = forged[1].clone();
+    rig.admit(vec![Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }]);
+    assert_eq!(rig.with(|saving, scope| saving.screen(scope, CLIENT, &forged)), []);
+    let verdicts = Transaction::check_each(rig.base.ctx.schedule.chain(), &forged);
+    assert_eq!(verdicts, [Ok(()), Ok(()), Err(Refusal::BadSignature)]);
 }
 
 /// What a gateway that takes nothing new answers to `transaction`, from its screen and then from its admission.

@@ -5,11 +5,12 @@
 
 use tidewater_rules::{Predecessor, Refusal};
 
-use super::STALLED;
-use crate::{Client, Saving, Scope, Submission, Vouch, fees::Funded};
+use crate::{Client, Saving, Scope, Submission, Vouch, fees::Funded, ingress::deadline::Deadline};
 use tidewater_messages::Output;
 use tidewater_time::Span;
 
+/// With no new saved fragment for this long, the log stands still.
+const STALLED: Span = Span::from_ms(80);
 /// How long a new successor waits for its predecessor. A client leaves a gateway after a second, and should learn why by then.
 const PREDECESSOR_WAIT: Span = Span::from_ms(500);
 
@@ -50,7 +51,7 @@ impl Saving {
             self.successors.add(scope.ctx.now, submission);
         } else {
             let refusal = if predecessor == Whereabouts::Absent { self.why_absent(scope) } else { Refusal::Overloaded };
-            let submission = self.release(scope, submission, refusal);
+            let submission = scope.ctx.refund(submission);
             self.turn_away(scope, submission, super::unless_in_doubt(scope, refusal));
         }
         self.release_successors(scope);
@@ -134,28 +135,18 @@ impl Saving {
         }
     }
 
-    /// Refuses what has been held since before a turn that can no longer save it.
     fn refuse_overdue(&mut self, scope: &mut Scope) {
-        let trip = self.outbox.send_window.trip();
-        let Some(began_at) = self.turn.follow(scope.chain.running(), scope.chain.progress_at, trip) else { return };
-        let held = self.outbox.clients.take_held_before(began_at);
-        for submission in held.into_iter().chain(self.successors.take_before(began_at)) {
+        let limit = Deadline::new(self.outbox.send_window.trip()).overdue_before(scope.ctx.now);
+        let held = self.outbox.clients.take_held_before(limit);
+        for submission in held.into_iter().chain(self.successors.take_before(limit)) {
             if let Some(submission) = self.answer_if_decided(scope, submission) {
                 self.refuse_held(scope, submission, Refusal::Overloaded);
             }
         }
     }
 
-    /// Lets go of one that is about to be refused.
-    fn release(&mut self, scope: &mut Scope, submission: Funded, refusal: Refusal) -> Submission {
-        if refusal == Refusal::Overloaded {
-            self.refused.insert(scope.ctx.now, &submission.transaction.id());
-        }
-        scope.ctx.refund(submission)
-    }
-
     fn refuse_held(&mut self, scope: &mut Scope, submission: Funded, refusal: Refusal) {
-        let ticket = self.release(scope, submission, refusal).ticket;
+        let ticket = scope.ctx.refund(submission).ticket;
         let refusal = super::unless_in_doubt(scope, refusal);
         scope.ctx.outputs().push(Output::Refused { ticket, refusal });
     }
