@@ -137,10 +137,6 @@ impl SendWindow {
         (self.bytes, self.is_opening) = (self.bytes.min(bytes), true);
     }
 
-    pub fn uncongested_bytes(&self) -> usize {
-        self.bytes.max(self.terms.idle_bytes)
-    }
-
     /// The mean trip of the last round.
     pub fn trip(&self) -> Span {
         self.last_round.mean_trip()

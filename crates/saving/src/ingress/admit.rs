@@ -7,10 +7,7 @@ use std::sync::Arc;
 use tidewater_fees::{Payer, Pledge, fees_of, has_left};
 use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Predecessor, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
-use super::{
-    deadline::Deadline,
-    fair_queue::{Service, Usage, Windows},
-};
+use super::{deadline::Deadline, fair_queue::Usage};
 use crate::{BEHIND, Client, Context, Placed, Saving, Scope, Submission, View, fees::Funded};
 use tidewater_messages::Output;
 use tidewater_safety::Chain;
@@ -23,7 +20,7 @@ const FORMER_CLIENTS: Client = Client::Trusted(u64::MAX);
 /// What is the same for all submissions of one moment.
 struct Conditions {
     closed: Option<Refusal>,
-    service: Service,
+    deadline: Deadline,
     now_slot: Slot,
 }
 
@@ -195,14 +192,9 @@ impl Saving {
 
     fn conditions(&self, scope: &Scope) -> Conditions {
         let Scope { ctx, chain, .. } = scope;
-        let send_window = &self.outbox.send_window;
         Conditions {
             closed: self.closed(scope.ctx, scope.chain, scope.view),
-            service: Service {
-                windows: Windows::new(send_window.uncongested_bytes(), send_window.base_trip()),
-                trip: send_window.base_trip(),
-                deadline: Deadline::new(send_window.trip()),
-            },
+            deadline: Deadline::new(self.outbox.send_window.trip()),
             now_slot: coming_slot(ctx, chain, scope.view),
         }
     }
@@ -238,7 +230,9 @@ impl Saving {
             _ if expiry > scope.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
             _ => match ahead {
                 Some(ahead) if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
-                Some(ahead) if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, conditions.service) => {
+                Some(ahead)
+                    if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, conditions.deadline) =>
+                {
                     Refusal::Overloaded
                 }
                 _ => return Verdict::Take,

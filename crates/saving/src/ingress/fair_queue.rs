@@ -151,14 +151,6 @@ struct Account {
     drain: Option<Drain>,
 }
 
-/// How fast the queues are served when nothing is congested, and how long they may hold a submission.
-#[derive(Clone, Copy)]
-pub(crate) struct Service {
-    pub windows: Windows,
-    pub trip: Span,
-    pub deadline: Deadline,
-}
-
 #[derive(Default)]
 pub(crate) struct Clients {
     accounts: HashMap<Client, Account>,
@@ -236,7 +228,7 @@ impl Clients {
         client: Client,
         new: &Transaction,
         ahead: &Usage,
-        service: Service,
+        deadline: Deadline,
     ) -> bool {
         let account = self.accounts.get(&client);
         let own = account.map(|account| account.waiting).unwrap_or_default();
@@ -247,13 +239,12 @@ impl Clients {
         if !fits(|amount| amount.count, MAX_WAITING) || !fits(|amount| amount.bytes, MAX_WAITING_BYTES) {
             return false;
         }
-        let is_holding = account.is_some_and(|account| !account.held.is_empty());
-        let share = service.windows.all_bytes / (self.holding + usize::from(!is_holding));
-        let uncongested = Pace { bytes: share.min(service.windows.of(client)), time: service.trip };
+        let allowed = Pace { bytes: ADDRESS_BYTES_PER_S as usize, time: 1_000 * MS };
+        let allowed = matches!(client, Client::Address(_)).then_some(allowed);
         let measured = account.and_then(|account| account.drain?.pace(now));
         let held_bytes = own.bytes - self.in_flight_of(client) + ahead.total.bytes;
-        let longest_hold = service.deadline.longest_hold(self.is_small(new, ahead));
-        measured.into_iter().chain([uncongested]).all(|pace| pace.serves(held_bytes, longest_hold))
+        let longest_hold = deadline.longest_hold(self.is_small(new, ahead));
+        measured.into_iter().chain(allowed).all(|pace| pace.serves(held_bytes, longest_hold))
     }
 
     /// Whether an urgent submission may pass the queues. It passes nothing of its own connection.

@@ -240,12 +240,12 @@ impl Judge<'_> {
         let tally = Tally::new(record, log, &Growth::new(settlement.collect(), 0), scenario);
         findings.lateness.merge(&record.lateness);
         findings.tally = tally.merged(&findings.tally);
-        if scenario.cluster.followers > 0 {
-            let saved = record.promises.iter().filter(|promises| promises.saved);
-            let hosts = self.layout.gateways().count() / self.layout.gateways().filter(|node| node.is_local()).count();
-            let sightings = saved.map(|promises| (promises.at_us, promises.header.end_index()));
-            findings.saving = Growth::new(sightings.chain(findings.saving.0.drain(..)).collect(), 500 * hosts as u64);
-        }
+        let saved = record.promises.iter().filter(|promises| promises.saved);
+        let hosts = self.layout.gateways().count() / self.layout.gateways().filter(|node| node.is_local()).count();
+        let sightings = saved.map(|promises| (promises.at_us, promises.header.end_index()));
+        // Only the followers' lag needs a fine grain.
+        let stride_us = if scenario.cluster.followers > 0 { 500 } else { 10_000 } * hosts as u64;
+        findings.saving = Growth::new(sightings.chain(findings.saving.0.drain(..)).collect(), stride_us);
     }
 
     fn check(
