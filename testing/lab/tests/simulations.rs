@@ -428,3 +428,45 @@ fn followers_that_all_miss_the_same_stretch_catch_up_at_three_times_the_peak() {
         returned["catch_up_mb_s"]
     );
 }
+
+/// What eight gateways on one core save in a second, with waits of a quarter of a second.
+const CORES_CAPACITY: f64 = 13_000.0;
+
+/// Half of that capacity, with a `trouble` that begins at second 2. The run goes on for 16 s after its end.
+fn overloads(trouble: &str, for_s: u32) -> Vec<Value> {
+    let one_core = "cluster={ gateways = 8, followers = 0, shared_cores = 1 }";
+    let (rate, duration) = (format!("rate={}", CORES_CAPACITY / 2.0), format!("duration_s={}", 2 + for_s + 16));
+    let settings = [one_core, "network={ zone_rtt_ms = 0, jitter_ms = 0 }", &rate, &duration, trouble];
+    let play = |seed: u32| report_text(&[&settings[..], &[&format!("seed={seed}")]].concat(), 1);
+    (1..=8).into_par_iter().map(|seed| serde_json::from_str(&play(seed)).unwrap()).collect()
+}
+
+fn assert_overloads_end(reports: &[Value]) {
+    assert_misses(ONE, reports, "waits are not usual 15 s after the overload's cause", |report| {
+        let p99 = &report["timeline"].as_array().unwrap().last().unwrap()["p99"];
+        (!p99.as_f64().is_some_and(|ms| ms < 100.0)).then(|| format!("the p99 is {p99}"))
+    });
+    assert_misses(ONE, reports, "too many submissions are checked", |report| {
+        Some(report["checked_per_saved"].as_f64().unwrap()).filter(|ratio| *ratio > 1.5).map(|ratio| ratio.to_string())
+    });
+}
+
+#[test]
+fn a_surge_on_a_shared_core_is_saved_at_the_capacity_and_ends_with_its_cause() {
+    let [usual, surge] = [0.5, 2.0].map(|share| share * CORES_CAPACITY);
+    let reports = overloads(&format!("rate=[[0, {usual}], [2, {surge}], [7, {usual}]]"), 5);
+    assert_overloads_end(&reports);
+    assert_misses(ONE, &reports, "too little is saved during the surge", |report| {
+        let seconds = report["timeline"].as_array().unwrap()[2..7].iter();
+        let rate = seconds.map(|second| second["log_growth"].as_f64().unwrap()).sum::<f64>() / 5.0;
+        (rate < 0.9 * CORES_CAPACITY).then(|| format!("{rate} a second"))
+    });
+}
+
+#[test]
+fn the_backlog_of_a_stall_on_a_shared_core_clears() {
+    assert_overloads_end(&overloads(
+        "fault=[{ at_s = 2, target = 'gateways', count = 3, action = 'pause', for_s = 8 }]",
+        8,
+    ));
+}

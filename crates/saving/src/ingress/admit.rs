@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidewater_fees::{Payer, Pledge, fees_of, has_left};
 use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Predecessor, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
-use super::{deadline::Deadline, fair_queue::Usage};
+use super::fair_queue::Usage;
 use crate::{BEHIND, Client, Context, Placed, Saving, Scope, Submission, View, fees::Funded};
 use tidewater_messages::Output;
 use tidewater_safety::Chain;
@@ -20,7 +20,6 @@ const FORMER_CLIENTS: Client = Client::Trusted(u64::MAX);
 /// What is the same for all submissions of one moment.
 struct Conditions {
     closed: Option<Refusal>,
-    deadline: Deadline,
     now_slot: Slot,
 }
 
@@ -194,7 +193,6 @@ impl Saving {
         let Scope { ctx, chain, .. } = scope;
         Conditions {
             closed: self.closed(scope.ctx, scope.chain, scope.view),
-            deadline: Deadline::new(self.outbox.send_window.trip()),
             now_slot: coming_slot(ctx, chain, scope.view),
         }
     }
@@ -230,11 +228,7 @@ impl Saving {
             _ if expiry > scope.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
             _ => match ahead {
                 Some(ahead) if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
-                Some(ahead)
-                    if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, conditions.deadline) =>
-                {
-                    Refusal::Overloaded
-                }
+                Some(ahead) if !clients.has_room_for(scope.ctx.now, client, transaction, ahead) => Refusal::Overloaded,
                 _ => return Verdict::Take,
             },
         };

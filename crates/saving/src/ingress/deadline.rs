@@ -4,34 +4,17 @@
 //! held, by one deadline, whatever holds it up. A submission that would miss the deadline is refused when it comes, which
 //! spares the check of its signature. That takes the pace at which its client's queue drains.
 
+use tidewater_rules::SLOT_MS;
 use tidewater_time::{Moment, Span};
 
+/// The hold takes one leader's turn at most, which leaves the next turn for being saved. See journal/one-deadline.md.
+pub(crate) const DEADLINE: Span = Span::from_ms(SLOT_MS);
 /// A queue that is younger than this shows no pace yet. It may be waiting for a takeover, or for the window to open.
 const MEASURING_TIME: Span = Span::from_ms(1_000);
 
-static TRIAL: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-    std::env::var("DEADLINE").unwrap_or("3000,2,4,7".into()).split(',').map(|n| n.parse().unwrap()).collect()
-});
-
-#[derive(Clone, Copy)]
-pub(crate) struct Deadline(Span);
-
-impl Deadline {
-    /// The hold and the `trip` to being saved fit into one leader's turn, which leaves the next turn to spare.
-    /// Longer trips still leave time for a takeover.
-    pub fn new(trip: Span) -> Deadline {
-        Deadline(Span::from_ms(TRIAL[0]).saturating_sub(TRIAL[1] * trip).max(MEASURING_TIME))
-    }
-
-    /// What came before this moment is overdue.
-    pub fn overdue_before(self, now: Moment) -> Moment {
-        now.saturating_sub(self.0)
-    }
-
-    /// The longest expected hold with which a submission is taken. Small senders are refused last, since a client may be a proxy for many.
-    pub fn longest_hold(self, is_small: bool) -> Span {
-        if is_small { self.0 * TRIAL[3] / 8 } else { self.0 * TRIAL[2] / 8 }
-    }
+/// The longest expected hold with which a submission is taken. Small senders are refused last, since a client may be a proxy for many.
+pub(crate) fn longest_hold(is_small: bool) -> Span {
+    if is_small { DEADLINE * 7 / 8 } else { DEADLINE * 5 / 8 }
 }
 
 /// So many bytes in so much time.

@@ -16,7 +16,7 @@ use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, PublicKey, Transaction};
 
 use super::{
     allowance::{ADDRESS_BYTES_PER_S, Allowances},
-    deadline::{Deadline, Drain, Pace},
+    deadline::{Drain, Pace, longest_hold},
 };
 use crate::{Client, Submission, fees::Funded};
 use tidewater_time::{MS, Moment, Span};
@@ -222,14 +222,7 @@ impl Clients {
         self.waiting.of_sender(transaction) + ahead.of_sender(transaction) < SMALL
     }
 
-    pub fn has_room_for(
-        &self,
-        now: Moment,
-        client: Client,
-        new: &Transaction,
-        ahead: &Usage,
-        deadline: Deadline,
-    ) -> bool {
+    pub fn has_room_for(&self, now: Moment, client: Client, new: &Transaction, ahead: &Usage) -> bool {
         let account = self.accounts.get(&client);
         let own = account.map(|account| account.waiting).unwrap_or_default();
         // No client gets more of the memory than stays free, so many get equal shares, and one such share is left.
@@ -243,7 +236,7 @@ impl Clients {
         let allowed = matches!(client, Client::Address(_)).then_some(allowed);
         let measured = account.and_then(|account| account.drain?.pace(now));
         let held_bytes = own.bytes - self.in_flight_of(client) + ahead.total.bytes;
-        let longest_hold = deadline.longest_hold(self.is_small(new, ahead));
+        let longest_hold = longest_hold(self.is_small(new, ahead));
         measured.into_iter().chain(allowed).all(|pace| pace.serves(held_bytes, longest_hold))
     }
 

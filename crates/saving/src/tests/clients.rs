@@ -5,10 +5,7 @@ use std::collections::VecDeque;
 use tidewater_rules::Refusal;
 
 use super::*;
-use crate::ingress::{
-    deadline::Deadline,
-    fair_queue::{Clients, Service, Usage, Windows},
-};
+use crate::ingress::fair_queue::{Clients, Usage, Windows};
 use tidewater_time::{Moment, Span};
 
 const TRIP: Span = Span::from_ms(25);
@@ -23,11 +20,6 @@ fn unfunded(submission: Submission) -> crate::fees::Funded {
     crate::fees::Funded { submission, payer: tidewater_fees::Payer::Nobody }
 }
 
-/// With a deadline of 2 s.
-fn service(windows: Windows) -> Service {
-    Service { windows, trip: TRIP, deadline: Deadline::new(Span::ZERO) }
-}
-
 /// Says whether it is sent at once.
 fn submit(clients: &mut Clients, submission: &Submission, windows: Windows) -> bool {
     let covered = clients.hold_unless_covered(Moment::START, unfunded(submission.clone()), windows);
@@ -35,10 +27,10 @@ fn submit(clients: &mut Clients, submission: &Submission, windows: Windows) -> b
 }
 
 /// Submits until there is no room, and says how many were taken.
-fn fill(clients: &mut Clients, now: Moment, new: &Submission, service: Service) -> usize {
+fn fill(clients: &mut Clients, now: Moment, new: &Submission, windows: Windows) -> usize {
     let mut taken = 0;
-    while clients.has_room_for(now, new.client, &new.transaction, &Usage::default(), service) {
-        submit(clients, new, service.windows);
+    while clients.has_room_for(now, new.client, &new.transaction, &Usage::default()) {
+        submit(clients, new, windows);
         taken += 1;
     }
     taken
@@ -77,13 +69,12 @@ fn an_address_has_a_window_of_its_own_and_nobody_waits_behind_it() {
 #[test]
 fn a_light_client_passes_a_full_window_and_full_queues() {
     let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
-    let service = service(windows);
     (0..5).for_each(|n| {
-        _ = fill(&mut clients, Moment::from_micros(1), &submission(Client::Address(n), 1, 1_000), service)
+        _ = fill(&mut clients, Moment::from_micros(1), &submission(Client::Address(n), 1, 1_000), windows)
     });
     assert!(clients.in_flight_bytes() >= 64 << 10);
     let light = submission(Client::Address(9), 1, 100);
-    assert!(clients.has_room_for(Moment::from_micros(1), light.client, &light.transaction, &Usage::default(), service));
+    assert!(clients.has_room_for(Moment::from_micros(1), light.client, &light.transaction, &Usage::default()));
     assert!(submit(&mut clients, &light, windows));
 }
 
@@ -113,18 +104,28 @@ fn nothing_is_forwarded_behind_a_transaction_that_dwarfs_the_send_window() {
 }
 
 #[test]
-fn a_new_queue_has_room_for_what_an_open_window_serves_in_time_and_more_for_small_senders() {
-    let (mut clients, new) = (Clients::default(), submission(CLIENT, 1, 1_000));
-    let service = service(Windows::new(100 * new.transaction.bytes().len(), TRIP));
-    // One trip in flight, and fifty held.
-    assert_eq!(fill(&mut clients, Moment::START, &new, service), 5_101);
-    assert_eq!(fill(&mut clients, Moment::START, &submission(CLIENT, 2, 1_000), service), 16);
+fn a_queue_has_room_for_what_it_serves_in_time_and_more_for_small_senders() {
+    let (mut clients, new, closed) = (Clients::default(), submission(CLIENT, 1, 1_000), Windows::new(0, TRIP));
+    (0..1_001).for_each(|_| _ = submit(&mut clients, &new, closed));
+    (0..1_000).for_each(|_| drop(clients.release(Windows::new(2 << 20, TRIP))));
+    // It has served 1,000 in a second, and holds one.
+    assert_eq!(fill(&mut clients, Moment::from_ms(1_000), &new, closed), 1_250);
+    let mut of_small_sender = |n| fill(&mut clients, Moment::from_ms(1_000), &submission(CLIENT, n, 1_000), closed);
+    let small = Vec::from_iter((2..40).map(&mut of_small_sender));
+    assert_eq!((small[0], small.iter().sum()), (16, 500));
 }
 
 #[test]
-fn a_client_gets_half_of_the_memory_whatever_its_keys() {
-    let (mut clients, service) = (Clients::default(), service(Windows::new(2 << 20, TRIP)));
-    let taken = [0, 1].map(|n| fill(&mut clients, Moment::START, &submission(Client::Address(n), 1, 0), service));
+fn an_address_has_room_for_what_its_rate_allows_in_time() {
+    let (mut clients, new) = (Clients::default(), submission(Client::Address(0), 1, 1_000));
+    let bytes = fill(&mut clients, Moment::START, &new, Windows::new(0, TRIP)) * new.transaction.bytes().len();
+    assert!((6_500_000..6_502_000).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
+    let taken = [0, 1].map(|n| fill(&mut clients, Moment::START, &submission(Client::Address(n), 1, 0), windows));
     assert_eq!(taken, [50_000, 25_000]);
 }
 
@@ -210,8 +211,8 @@ fn a_takeover_of_a_second_refuses_nothing() {
 #[test]
 fn a_long_stall_holds_nothing_past_the_deadline_and_its_end_ends_the_refusals() {
     let Fates { refused_at_once, refused_later, forwarded } = offer(8_000, |ms| if ms < 7_000 { 0 } else { 2 });
-    assert!(refused_later.iter().all(|(_, held_ms)| (1_975..=2_000).contains(held_ms)), "{refused_later:?}");
-    assert!(forwarded.iter().all(|(_, held_ms)| *held_ms <= 2_000));
+    assert!(refused_later.iter().all(|(_, held_ms)| (2_000..=2_020).contains(held_ms)), "{refused_later:?}");
+    assert!(forwarded.iter().all(|(_, held_ms)| *held_ms <= 2_020));
     assert!((1_000..1_010).contains(&refused_later.len()), "only those of the first second wait in vain");
     assert!(refused_at_once[0] > 1_000 && refused_at_once.last() <= Some(&7_000));
     assert_eq!(refused_at_once.len() + refused_later.len() + forwarded.len(), 8_000);
@@ -232,7 +233,7 @@ fn a_refused_transaction_that_comes_again_queues_like_any_other() {
     rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
     let all = rig.transactions(100, 1_000);
     let submit = |transaction| Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction };
-    let waiting = [0, 2_000].map(|ms| {
+    let waiting = [0, 2_050].map(|ms| {
         rig.base.ctx.now += ms * MS;
         rig.with(|saving, scope| saving.release_held(scope));
         all[..4].iter().filter(|_| ms > 0).for_each(|sent| rig.saving.outbox.clients.resolved(CLIENT, sent));
@@ -245,37 +246,21 @@ fn a_refused_transaction_that_comes_again_queues_like_any_other() {
 
 /// If it were forwarded later, it would have only the next turn, and could not be refused any more.
 #[test]
-fn what_a_turn_can_no_longer_save_is_refused_even_if_room_opens() {
-    let refused_after = |trip_ms: u64| {
+fn room_that_opens_at_the_deadline_goes_to_nothing_overdue() {
+    let forwarded_after = |held_ms: u64| {
         let mut rig = Rig::voting();
-        let ctx = &mut rig.base.ctx.saving;
-        ctx.uplink.limit_bytes_per_s = Some(125_000);
-        for _sample in 0..2 {
-            ctx.now += trip_ms * MS;
-            rig.saving.outbox.send_window.saved(
-                ctx.now,
-                Slot(1),
-                ctx.now.saturating_sub(trip_ms * MS),
-                4_000,
-                &ctx.uplink,
-            );
-        }
-        for transaction in rig.transactions(100, 1_000) {
-            let submission = Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction };
-            rig.with(|saving, scope| saving.submit(scope, unfunded(submission)));
-        }
-        let in_flight = rig.saving.outbox.clients.in_flight_bytes();
-        let refused_ms = (1..=20).map(|step| 100 * step).find(|_| {
-            rig.base.ctx.now += 100 * MS;
-            rig.with(|saving, scope| saving.release_held(scope));
-            rig.saving.outbox.clients.waiting() < 100
-        });
+        rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
+        let all = rig.transactions(20, 1_000);
+        let submit =
+            |transaction| Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction };
+        rig.admit(all.iter().cloned().map(submit).collect());
+        rig.base.ctx.now += held_ms * MS;
         rig.base.ctx.saving.uplink.limit_bytes_per_s = None;
-        rig.with(|saving, scope| saving.release_held(scope));
-        assert_eq!(rig.saving.outbox.clients.in_flight_bytes(), in_flight);
-        refused_ms
+        rig.admit(Vec::new());
+        let forwarded = all.iter().filter(|transaction| rig.saving.outbox.holds(&transaction.id())).count();
+        (forwarded, rig.saving.outbox.clients.waiting())
     };
-    assert_eq!([25, 650, 1_400].map(refused_after), [2_000, 1_400, 1_100].map(Some));
+    assert_eq!([1_950, 2_050].map(forwarded_after), [(20, 20), (4, 4)]);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use tidewater_rules::{Predecessor, Refusal};
 
-use crate::{Client, Saving, Scope, Submission, Vouch, fees::Funded, ingress::deadline::Deadline};
+use crate::{Client, Saving, Scope, Submission, Vouch, fees::Funded, ingress::deadline::DEADLINE};
 use tidewater_messages::Output;
 use tidewater_time::Span;
 
@@ -136,7 +136,7 @@ impl Saving {
     }
 
     fn refuse_overdue(&mut self, scope: &mut Scope) {
-        let limit = Deadline::new(self.outbox.send_window.trip()).overdue_before(scope.ctx.now);
+        let limit = scope.ctx.now.saturating_sub(DEADLINE);
         let held = self.outbox.clients.take_held_before(limit);
         for submission in held.into_iter().chain(self.successors.take_before(limit)) {
             if let Some(submission) = self.answer_if_decided(scope, submission) {
