@@ -89,12 +89,12 @@ fn saves(at: Duration) -> Reply {
 }
 
 #[test]
-fn thousands_of_sends_leave_a_silent_gateway_within_a_third_of_a_second_if_it_has_answered_before() {
+fn thousands_of_sends_leave_a_silent_gateway_well_within_the_patience_if_it_has_answered_before() {
     for is_hedged in [false, true] {
         let played = play(8, is_hedged, evenly(5_000, 4), |place, at| saves(at).filter(|_| place > 0 || at < SECOND));
         assert_eq!(played.waits.len(), 20_000);
-        // The probe and the move each take a wait of 30 ms.
-        assert!(played.longest_wait() < 360 * MS, "{:?}", played.longest_wait());
+        // Beside the silence of 268 ms, the last answer, the probe and the move each take 30.
+        assert!(played.longest_wait() < 380 * MS, "{:?}", played.longest_wait());
     }
     let played = play(8, true, at_once(5_000), |place, at| saves(at).filter(|_| place > 0));
     assert!(played.waits.len() == 5_000 && played.longest_wait() < 1_100 * MS, "{:?}", played.longest_wait());

@@ -9,7 +9,7 @@ use tidewater_time::{Moment, Span};
 
 /// The hold takes one leader's turn at most, which leaves the next turn for being saved. See journal/one-deadline.md.
 pub(crate) const DEADLINE: Span = Span::from_ms(SLOT_MS);
-/// A queue that is younger than this shows no pace yet. It may be waiting for a takeover, or for the window to open.
+/// A queue that is less than this far behind is not judged by its pace. It may be waiting for a takeover, or for the window to open.
 const MEASURING_TIME: Span = Span::from_ms(1_000);
 
 /// The longest expected hold with which a submission is taken. Small senders are refused last, since a client may be a proxy for many.
@@ -35,14 +35,17 @@ impl Pace {
 pub(crate) struct Drain {
     since: Moment,
     bytes: usize,
+    /// When the last of that had come.
+    served_until: Moment,
 }
 
 impl Drain {
     pub fn new(now: Moment) -> Drain {
-        Drain { since: now, bytes: 0 }
+        Drain { since: now, bytes: 0, served_until: now }
     }
 
-    pub fn add(&mut self, bytes: usize) {
+    pub fn add(&mut self, came_at: Moment, bytes: usize) {
+        self.served_until = came_at;
         self.bytes += bytes;
     }
 
@@ -50,11 +53,13 @@ impl Drain {
     pub fn forget_old(&mut self, now: Moment) {
         let time = now.since(self.since);
         if time >= 2 * MEASURING_TIME {
-            *self = Drain { since: self.since + time / 2, bytes: self.bytes / 2 };
+            self.since += time / 2;
+            self.bytes /= 2;
         }
     }
 
     pub fn pace(&self, now: Moment) -> Option<Pace> {
-        Some(Pace { bytes: self.bytes, time: now.since(self.since) }).filter(|pace| pace.time >= MEASURING_TIME)
+        let is_behind = now.since(self.served_until) > MEASURING_TIME;
+        is_behind.then(|| Pace { bytes: self.bytes, time: now.since(self.since) })
     }
 }

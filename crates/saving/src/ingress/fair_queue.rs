@@ -323,9 +323,9 @@ impl Clients {
             self.turns.pop_first();
             self.turn = self.turn.max(turn);
             let account = self.accounts.get_mut(&client)?;
-            let (_, submission) = account.held.pop_front()?;
+            let (came_at, submission) = account.held.pop_front()?;
             account.turn = self.turn + bytes as u64;
-            account.drain.iter_mut().for_each(|drain| drain.add(bytes));
+            account.drain.iter_mut().for_each(|drain| drain.add(came_at, bytes));
             if account.held.is_empty() {
                 account.drain = None;
                 self.holding -= 1;
