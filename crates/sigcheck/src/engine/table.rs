@@ -17,13 +17,13 @@ use crate::{Few, Signed, lanes::Mask, scalar::Factor};
 #[repr(align(128))]
 struct Aligned([AffineRow; LANES]);
 
-/// A point times every digit at every position: at most 193 KiB with digits of six bits, and 513 KiB with eight.
+/// A point times every digit at every position: 65 KiB with digits of four bits, and 513 KiB with eight.
 pub struct Table<const BITS: usize> {
     /// By run of positions, then by size of digit from one, then by position. The last is for the digit zero.
     rows: Vec<Aligned>,
 }
 
-pub type KeyTable = Table<6>;
+pub type KeyTable = Table<4>;
 pub type BaseTable = Table<8>;
 
 impl<const BITS: usize> Table<BITS> {
