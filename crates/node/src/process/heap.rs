@@ -33,3 +33,13 @@ pub fn return_in_background() -> io::Result<()> {
     };
     runtime.spawn("heap", Priority::Background, purge).map(drop)
 }
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    /// `.cargo/config.toml` sets the size of the heap's pages. With the usual size, this block would share one of 512 KiB.
+    #[test]
+    fn a_block_of_40_kib_shares_no_page_with_others_of_its_size() {
+        // SAFETY: the call takes only a number.
+        assert_eq!(unsafe { mimalloc::sys::mi_good_size(41_000) }, 41_000_usize.next_multiple_of(4_096));
+    }
+}
