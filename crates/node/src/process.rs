@@ -13,6 +13,7 @@ use tidewater_client::{keys, read_genesis};
 use tidewater_runtime::Priority;
 use tokio::{
     net::TcpListener,
+    runtime::{Builder, Handle},
     signal::unix::{Signal, SignalKind, signal},
 };
 
@@ -68,19 +69,29 @@ fn live(mut config: Config, mut environment: Environment) -> Result<()> {
     if let Some(path) = &config.log.marks_file {
         environment.machine = marks::marking_in_file(environment.machine, path)?;
     }
-    let threads = if config.role == Role::Ledger { REPLICA_THREADS.min(cores()) } else { config.api.threads };
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).thread_name("api");
-    let runtime = builder.enable_all().build()?;
-    let outcome = runtime.block_on(async {
-        let signals = Signals::listen()?;
-        match config.role {
-            Role::Ledger => replica::run(config, genesis, key, environment, signals).await,
-            Role::Gateway | Role::Follower => sequencer::run(config, genesis, key, environment, signals).await,
-        }
-    });
-    runtime.shutdown_background();
+    let outcome = if config.role == Role::Ledger {
+        with_tasks("api", REPLICA_THREADS.min(cores()), |tasks| {
+            tasks.block_on(async { replica::run(config, genesis, key, environment, Signals::listen()?).await })
+        })
+    } else {
+        // A packet of the ledger's passes through three tasks. Among several threads, each would wake another.
+        with_tasks("api", config.api.threads, |api| {
+            with_tasks("ledger", 1, |own| {
+                own.block_on(async { sequencer::run(config, genesis, key, environment, Signals::listen()?, api).await })
+            })
+        })
+    };
     outcome.inspect(|()| tracing::info!("stopped"))
+}
+
+/// Lends `run` threads for its tasks, and does not wait for those afterwards.
+fn with_tasks(name: &str, threads: usize, run: impl FnOnce(&Handle) -> Result<()>) -> Result<()> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).thread_name(name);
+    let runtime = builder.enable_all().build()?;
+    let outcome = run(runtime.handle());
+    runtime.shutdown_background();
+    outcome
 }
 
 pub fn cores() -> usize {

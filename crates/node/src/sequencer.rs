@@ -12,6 +12,7 @@ use tidewater_runtime::Runtime;
 use tidewater_settle::{FolderNotices, Settler, Update};
 use tidewater_store::{Log, TenureFile};
 use tokio::{
+    runtime::Handle,
     sync::{mpsc, watch},
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -47,15 +48,17 @@ const LINGER: Duration = Duration::from_millis(100);
 const LAST_NOTICE_WAIT: Duration = Duration::from_secs(4);
 const FLUSH_WAIT: Duration = Duration::from_secs(3);
 
+/// Clients are served on the threads of `api`, and all other tasks run where it is called.
 pub async fn run(
     config: Config,
     genesis: Genesis,
     key: SecretKey,
     environment: Environment,
     mut signals: Signals,
+    api: &Handle,
 ) -> Result<()> {
     let (failures, mut failed) = mpsc::channel(1);
-    let (core, answered) = start(&config, genesis, key, environment, failures).await?;
+    let (core, answered) = start(&config, genesis, key, environment, failures, api).await?;
     let life = async {
         if signals.next().await == Stop::AfterHandover && config.role == Role::Gateway {
             tokio::select! {
@@ -95,6 +98,7 @@ async fn start(
     key: SecretKey,
     environment: Environment,
     failures: mpsc::Sender<Error>,
+    api: &Handle,
 ) -> Result<(Core, Arc<AnswerQueue>)> {
     let Environment { socket, network: on_network, disk, clock, ledger_gate, machine, relayed } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
@@ -158,7 +162,10 @@ async fn start(
     };
     let unconnected = Unconnected::new(config, parts)?;
 
-    let listener = bind_api(config.api.listen)?;
+    let listener = {
+        let _there = api.enter();
+        bind_api(config.api.listen)?
+    };
     let listen = config.network.listen;
     let udp = UdpSocket::bind(listen).map_err(|error| cannot_listen("network.listen", listen, error))?;
     let core = unconnected.connect(socket(Arc::new(udp))?)?;
@@ -214,6 +221,7 @@ async fn start(
         tokio::spawn(watch_ledger(backend.clone()));
         tokio::spawn(ask_inbox(backend.clone(), ledger));
     }
+    let _there = api.enter();
     tokio::spawn(tidewater_api::serve(
         listener,
         identity,
