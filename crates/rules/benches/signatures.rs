@@ -34,8 +34,33 @@ fn batch(chain: &ChainId, purpose: Purpose, signers: impl Iterator<Item = u64>) 
     batch
 }
 
+fn is_filtered_out(name: &str) -> bool {
+    std::env::args().skip(1).any(|filter| !filter.starts_with("--") && !format!("{name}$").contains(&filter))
+}
+
+/// Checks about as many batches as a witness does in one slot at the peak, each once, and prints the median time.
+fn stream(chains: &[ChainId], make: impl Fn(usize) -> Batch) {
+    const NAME: &str = "users, Zipf, stream of 100";
+    if is_filtered_out(NAME) {
+        return;
+    }
+    let batches = Vec::from_iter((0..800).map(|_| make(100)));
+    print!("{NAME:<28}");
+    for chain in chains {
+        let time = |batch: &Batch| {
+            let start = Instant::now();
+            batch.verify(chain).unwrap();
+            start.elapsed()
+        };
+        let mut times = Vec::from_iter(batches.iter().map(time));
+        times.sort();
+        print!("{:>12.1}", times[times.len() / 2].as_secs_f64() * 1e6);
+    }
+    println!();
+}
+
 fn row(name: &str, chains: &[ChainId], mut make: impl FnMut() -> Batch, run: impl Fn(&ChainId, &Batch)) {
-    if std::env::args().skip(1).any(|filter| !filter.starts_with("--") && !format!("{name}$").contains(&filter)) {
+    if is_filtered_out(name) {
         return;
     }
     let alone = std::env::args().any(|flag| flag == "--alone");
@@ -71,6 +96,8 @@ fn main() {
     for size in [1, 2, 4, 6, 16, 40, 64, 128, 256, 512, 2048] {
         row(&format!("users, Zipf, {size}"), &chains, || zipf(size), passes);
     }
+    // A row repeats its batches, so the engines come to know all their keys. A stream has as many new ones as real traffic.
+    stream(&chains, zipf);
     for size in [64, 512] {
         row(&format!("users, distinct, {size}"), &chains, || distinct(size), passes);
     }

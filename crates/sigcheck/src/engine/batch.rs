@@ -7,10 +7,11 @@
 use rand::RngExt;
 
 use super::{
-    buckets,
+    Engine, buckets,
     challenge::challenges,
     point::{AddendRow, Decompressed, Point, decompress},
-    sum::{Multiples, Points, Sum},
+    senders::Senders,
+    sum::{Points, Sum},
 };
 use crate::{Few, Signed, scalar::Factor, weight::Weight};
 
@@ -32,12 +33,26 @@ struct Parsed {
 }
 
 /// The points of all signatures, and those that are well formed. `room` says how many rows will follow so many keys.
-fn parse(batch: &[Signed], room: fn(usize) -> usize) -> (Vec<AddendRow>, Few<Parsed>) {
+fn parse(senders: &Senders, batch: &[Signed], room: fn(usize) -> usize) -> (Vec<AddendRow>, Few<Parsed>) {
     let runs = || batch.chunk_by(|a, b| a.key == b.key);
-    let encodings: Few<_> = batch.iter().map(Signed::r).chain(runs().map(|run| run[0].key)).collect();
-    let Decompressed { rows, invalid } = decompress(&encodings, room(encodings.len() - batch.len()));
+    let keys: Few<_> = runs().map(|run| run[0].key).collect();
+    let known = senders.look_up(&keys);
+    let unknown = keys.iter().zip(&known).filter_map(|(key, point)| point.is_none().then_some(*key));
+    let encodings: Few<_> = batch.iter().map(Signed::r).chain(unknown).collect();
+    let unknown_keys = encodings.len() - batch.len();
+    let Decompressed { mut rows, invalid } = decompress(&encodings, keys.len() - unknown_keys + room(keys.len()));
     let is_point = |place| invalid.binary_search(&place).is_err();
-    let keys = runs().enumerate().flat_map(|(key, run)| run.iter().map(move |_| key));
+    let found = (batch.len()..rows.len()).filter(|place| is_point(*place));
+    senders.note(found.map(|place| (encodings[place], &rows[place])));
+
+    // The known keys' points follow the others'.
+    rows.extend(known.iter().flatten());
+    let mut next = [0, unknown_keys];
+    let keys = runs().zip(&known).flat_map(|(run, point)| {
+        let next = &mut next[usize::from(point.is_some())];
+        *next += 1;
+        std::iter::repeat_n(*next - 1, run.len())
+    });
     let mut parsed = Few::with_capacity(batch.len());
     for (place, (key, k)) in keys.zip(challenges(batch)).enumerate() {
         if let Some(s) = batch[place].s().filter(|_| is_point(place) && is_point(batch.len() + key)) {
@@ -50,39 +65,39 @@ fn parse(batch: &[Signed], room: fn(usize) -> usize) -> (Vec<AddendRow>, Few<Par
 /// A signature with its weight, by which its `s` and `k` are multiplied already.
 type Weighted = (Parsed, Weight);
 
-fn weigh(minus_base: &Multiples, batch: &[Signed]) -> (Points, Few<Weighted>) {
-    let (rows, parsed) = parse(batch, Points::room);
+fn weigh(engine: &Engine, batch: &[Signed]) -> (Points, Few<Weighted>) {
+    let (rows, parsed) = parse(&engine.senders, batch, Points::room);
     let weighted = parsed.into_iter().enumerate().map(|(n, signature)| {
         let weight = if n == 0 { Weight::ONE } else { draw_weight() };
         let factor = weight.factor();
         (Parsed { s: factor * signature.s, k: factor * signature.k, ..signature }, weight)
     });
-    (Points::new(rows, batch.len(), minus_base), weighted.collect())
+    (Points::new(rows, batch.len(), &engine.minus_base), weighted.collect())
 }
 
-pub fn verify(minus_base: &Multiples, batch: &[Signed]) -> bool {
+pub fn verify(engine: &Engine, batch: &[Signed]) -> bool {
     let (_, batch) = by_key(batch);
     if batch.len() <= Sum::MAX_TERMS {
-        let (points, signatures) = weigh(minus_base, &batch);
+        let (points, signatures) = weigh(engine, &batch);
         return signatures.len() == batch.len() && error(&points, &signatures).has_small_order() != 0;
     }
-    let (mut points, signatures) = parse(&batch, |_| 1);
+    let (mut points, signatures) = parse(&engine.senders, &batch, |_| 1);
     let (mut factors, mut of_base, mut random) = (vec![Factor::ZERO; points.len()], Factor::ZERO, rand::rng());
     for &Parsed { place, key, s, k } in &signatures {
         let (weight, key) = (Factor::short_weight(random.random()), batch.len() + key);
         (factors[place], factors[key], of_base) = (weight, factors[key] + weight * k, of_base + weight * s);
     }
-    points.push(minus_base[0]);
+    points.push(engine.minus_base[0]);
     factors.push(of_base);
     signatures.len() == batch.len() && buckets::sum(&points, &factors, batch.len()).has_small_order() != 0
 }
 
 /// The indexes of the invalid signatures, in no order.
-pub fn failures(minus_base: &Multiples, batch: &[Signed]) -> Vec<usize> {
+pub fn failures(engine: &Engine, batch: &[Signed]) -> Vec<usize> {
     let ((indexes, batch), mut failed) = (by_key(batch), Vec::new());
     let size = batch.len().div_ceil(batch.len().div_ceil(Sum::MAX_TERMS));
     for (indexes, part) in indexes.chunks(size).zip(batch.chunks(size)) {
-        let (points, signatures) = weigh(minus_base, part);
+        let (points, signatures) = weigh(engine, part);
         let is_malformed = |place: &usize| signatures.binary_search_by_key(place, |(parsed, _)| parsed.place).is_err();
         let mut places = Vec::from_iter((0..part.len()).filter(is_malformed).take(part.len() - signatures.len()));
         blame(&points, &signatures, &error(&points, &signatures), &mut places);

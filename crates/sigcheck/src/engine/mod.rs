@@ -10,6 +10,7 @@ mod challenge;
 mod field;
 mod point;
 mod regulars;
+mod senders;
 mod sum;
 mod table;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use self::{
     point::decompress,
     sum::Multiples,
     regulars::Regulars,
+    senders::Senders,
     table::{BaseTable, KeyTable},
 };
 use super::{Wide, arithmetic, each_lane, with_instructions};
@@ -54,6 +56,7 @@ pub struct Engine {
     minus_base: Multiples,
     minus_base_table: OnceLock<BaseTable>,
     regulars: Regulars,
+    senders: Senders,
 }
 
 impl Engine {
@@ -62,13 +65,14 @@ impl Engine {
             minus_base: sum::multiples(decompress(&[&MINUS_BASE], 0).rows[0]),
             minus_base_table: OnceLock::new(),
             regulars: Regulars::default(),
+            senders: Senders::default(),
         })
     }
 }
 
 impl Verifier for Engine {
     fn verify(&self, batch: &[Signed]) -> bool {
-        batch.is_empty() || batch::verify(&self.minus_base, batch)
+        batch.is_empty() || batch::verify(self, batch)
     }
 
     fn verify_regulars(&self, batch: &[Signed]) -> bool {
@@ -89,7 +93,7 @@ impl Verifier for Engine {
     }
 
     fn failures(&self, batch: &[Signed]) -> Vec<usize> {
-        let mut failed = if batch.is_empty() { Vec::new() } else { batch::failures(&self.minus_base, batch) };
+        let mut failed = if batch.is_empty() { Vec::new() } else { batch::failures(self, batch) };
         failed.sort_unstable();
         failed
     }

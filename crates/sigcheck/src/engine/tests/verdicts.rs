@@ -27,13 +27,18 @@ impl Case {
         Case { key, signature, message, valid }
     }
 
-    /// Signed with a key and a nonce that may each have a part of small order.
-    fn good(secret: &Scalar, key: [u8; 32], random: &mut Rng) -> Case {
+    /// Signed with a nonce that may have a part of small order, in the name of `key`.
+    fn sign(secret: &Scalar, key: [u8; 32], random: &mut Rng) -> Case {
         let length = if random.u8(..16) == 0 { random.usize(2_000..5_000) } else { random.usize(..300) };
         let (nonce, message): (_, Vec<u8>) = (scalar(random), (0..length).map(|_| random.u8(..)).collect());
         let r = mixed(&nonce, random).compress().0;
         let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest([&r, &key, &message[..]].concat()).into());
-        let case = Case::new(key, r, (nonce + k * secret).to_bytes(), message);
+        Case::new(key, r, (nonce + k * secret).to_bytes(), message)
+    }
+
+    /// `key` is the secret's own, and may have a part of small order.
+    fn good(secret: &Scalar, key: [u8; 32], random: &mut Rng) -> Case {
+        let case = Case::sign(secret, key, random);
         assert!(case.valid);
         case
     }
@@ -172,6 +177,24 @@ engine_test! { fn keys_that_start_alike_are_kept_apart(random) {
     let (verifier, good) = (Engine::detect().unwrap(), good_cases(4, 1, random));
     for bit in 248..256 {
         agrees(&verifier, &[good[0].clone(), good[1].flipped(bit), good[2].clone(), good[3].flipped(bit)]);
+    }
+}}
+
+engine_test! { fn a_known_key_lends_its_point_to_no_other_and_a_key_with_no_point_stays_invalid(random) {
+    for n in 0..12 {
+        let (verifier, secret) = (Engine::detect().unwrap(), scalar(random));
+        let mut key = mixed(&secret, random).compress().0;
+        let mut cases = good_cases(20, 10, random);
+        cases.push(Case::good(&secret, key, random));
+        agrees(&verifier, &cases);
+        assert!(verifier.senders.look_up(&[&key; 8])[0].is_some());
+        // This key wants the same place, and would pass with the point that is there. About half of such keys have no point.
+        key[2 + n] ^= 1;
+        cases.extend(good_cases(n, n, random));
+        cases.push(Case::sign(&secret, key, random));
+        (0..3).for_each(|_| agrees(&verifier, &cases));
+        cases.remove(20);
+        (0..3).for_each(|_| agrees(&verifier, &cases));
     }
 }}
 
