@@ -205,6 +205,15 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether it only brings users' transactions for a slot before `running`, and so is not worth a check.
+    pub fn is_stale_batch(&self, running: Slot) -> bool {
+        let is_batch = matches!(
+            self,
+            Message::Forward { .. } | Message::Pool { .. } | Message::Adopted { .. } | Message::Supply { .. }
+        );
+        is_batch && self.slot() < Some(running)
+    }
+
     /// The slot that it belongs to, if it is of no use outside that slot's own state.
     pub fn slot(&self) -> Option<Slot> {
         match self {

@@ -242,6 +242,9 @@ impl Driver {
         if let Output::Store(Record::Fragment(fragment)) = &output {
             self.load.add(fragment.entries().len());
         }
+        if let Output::Store(Record::Certificate(certificate)) = &output {
+            self.shared.held_slot.fetch_max(certificate.header.slot.0, Relaxed);
+        }
         let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {
             // A turn's other messages are sent first.

@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicU64, AtomicUsize},
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use anyhow::Error;
@@ -11,7 +11,7 @@ use tidewater_names::Names;
 use tidewater_net::{Class, Links, Network};
 use tidewater_protocol::{Input, Message, Moment, Status, UnreadyReason, check};
 use tidewater_relay::Bulletin;
-use tidewater_rules::{FragmentId, Position, PublicKey, Schedule};
+use tidewater_rules::{FragmentId, Position, PublicKey, Schedule, Slot};
 use tidewater_runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 
@@ -48,6 +48,8 @@ pub struct Shared {
     pub calls: Calls,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
+    /// The slot of the last saved fragment that the node holds.
+    pub held_slot: AtomicU64,
     pub unrelayed_records: Mutex<Unrelayed>,
     /// See [`Input::Assembling`].
     pub assembling_since: Mutex<Option<Moment>>,
@@ -103,7 +105,11 @@ impl Shared {
     }
 
     /// The messages that pass their check, which runs on the calling thread.
-    pub fn check(&self, messages: Vec<(PublicKey, Message)>) -> Vec<Input> {
+    pub fn check(&self, mut messages: Vec<(PublicKey, Message)>) -> Vec<Input> {
+        let held_slot = Slot(self.held_slot.load(Relaxed));
+        messages
+            .extract_if(.., |(_, message)| message.is_stale_batch(held_slot))
+            .for_each(|_| self.metrics.dropped("stale"));
         let mut inputs = Vec::with_capacity(messages.len());
         let senders: Vec<PublicKey> = messages.iter().map(|(sender, _)| *sender).collect();
         for (sender, outcome) in senders.iter().zip(check(&self.schedule(), &self.me, messages)) {

@@ -104,6 +104,7 @@ impl Unconnected {
             hearing: Default::default(),
             calls: Default::default(),
             read_delay: Default::default(),
+            held_slot: Default::default(),
             unrelayed_records: Default::default(),
             assembling_since: Default::default(),
             unrelayed_bytes: Default::default(),

@@ -255,7 +255,7 @@ impl Transaction {
         }
         let passed = || transactions.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
         passed().for_each(|(transaction, _)| transaction.checked.set());
-        verified::note_submitted(&chain.hash, passed().map(|(transaction, _)| &transaction.id));
+        verified::note_transactions(&chain.hash, passed().map(|(transaction, _)| &transaction.id));
         verdicts
     }
 }
@@ -343,7 +343,7 @@ impl Entries {
         self.check_chain(chain)?;
         if !self.checked.is_set() {
             batch.0.reserve(self.len());
-            let mut known = verified::were_submitted(&chain.hash, &self.ids).into_iter();
+            let mut known = verified::has_transactions(&chain.hash, &self.ids).into_iter();
             for (_, transaction) in self.iter().filter(|_| known.next() != Some(true)) {
                 transaction.collect(&self.bytes, batch);
             }
@@ -356,6 +356,7 @@ impl Entries {
         let mut batch = Batch::default();
         lists.iter().try_for_each(|entries| entries.collect(chain, &mut batch))?;
         batch.verify(chain)?;
+        verified::note_transactions(&chain.hash, lists.iter().flat_map(|entries| entries.ids()));
         lists.iter().for_each(|entries| entries.checked.set());
         Ok(())
     }

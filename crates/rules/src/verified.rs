@@ -1,7 +1,8 @@
 //! The signatures that this process has lately found valid.
 //!
 //! A node meets the same header and receipts in answers, in the leader's beat, in the relay and in gossip. Finding one here
-//! costs about a twentieth of checking it. A gateway on duty also meets its own users' transactions again, in the leader's fragments.
+//! costs about a twentieth of checking it. A gateway on duty also meets users' transactions again: its own in the leader's fragments, and
+//! any that a second hub, the leader or their gateway repeats. Those repeats grow when gateways are slow, so they must be cheap.
 
 use std::sync::{Mutex, OnceLock, RwLock};
 
@@ -11,51 +12,51 @@ use crate::{Hash, SignatureCheck};
 
 /// About a third of a second of all that a witness sees.
 const PLACES: usize = 1_024;
-/// Several round trips of the busiest gateway's submissions.
-const SUBMITTED_PLACES: usize = 8_192;
+/// Nearly a second of the peak's log.
+const TRANSACTION_PLACES: usize = 32_768;
 
 static VERIFIED: OnceLock<Verified> = OnceLock::new();
-static SUBMITTED: OnceLock<Submitted> = OnceLock::new();
+static TRANSACTIONS: OnceLock<Transactions> = OnceLock::new();
 
-/// Makes checks pass over the members' signatures and the submissions that were lately found valid, in the whole process.
+/// Makes checks pass over the members' signatures and the transactions that were lately found valid, in the whole process.
 pub fn remember_valid_signatures() {
     VERIFIED.get_or_init(Verified::new);
-    SUBMITTED.get_or_init(Submitted::new);
+    TRANSACTIONS.get_or_init(Transactions::new);
 }
 
 /// Notes transactions whose signatures have passed.
-pub(crate) fn note_submitted<'a>(chain: &Hash, ids: impl Iterator<Item = &'a Hash>) {
-    if let Some(submitted) = SUBMITTED.get() {
-        submitted.note(chain, ids);
+pub(crate) fn note_transactions<'a>(chain: &Hash, ids: impl Iterator<Item = &'a Hash>) {
+    if let Some(transactions) = TRANSACTIONS.get() {
+        transactions.note(chain, ids);
     }
 }
 
 /// For each id, whether it was noted lately. It may be empty.
-pub(crate) fn were_submitted(chain: &Hash, ids: &[Hash]) -> Vec<bool> {
-    SUBMITTED.get().map_or_else(Vec::new, |submitted| submitted.has(chain, ids))
+pub(crate) fn has_transactions(chain: &Hash, ids: &[Hash]) -> Vec<bool> {
+    TRANSACTIONS.get().map_or_else(Vec::new, |transactions| transactions.has(chain, ids))
 }
 
 /// Ids, which cover the signature, mixed with their chain.
-struct Submitted(RwLock<Vec<Hash>>);
+struct Transactions(RwLock<Vec<Hash>>);
 
-impl Submitted {
-    fn new() -> Submitted {
-        Submitted(RwLock::new(vec![Hash([0xff; 32]); SUBMITTED_PLACES]))
+impl Transactions {
+    fn new() -> Transactions {
+        Transactions(RwLock::new(vec![Hash([0xff; 32]); TRANSACTION_PLACES]))
     }
 
     fn entry(chain: &Hash, id: &Hash) -> (usize, Hash) {
-        (place(id) % SUBMITTED_PLACES, Hash(std::array::from_fn(|n| chain.0[n] ^ id.0[n])))
+        (place(id) % TRANSACTION_PLACES, Hash(std::array::from_fn(|n| chain.0[n] ^ id.0[n])))
     }
 
     fn note<'a>(&self, chain: &Hash, ids: impl Iterator<Item = &'a Hash>) {
         if let Ok(mut known) = self.0.try_write() {
-            ids.map(|id| Submitted::entry(chain, id)).for_each(|(place, entry)| known[place] = entry);
+            ids.map(|id| Transactions::entry(chain, id)).for_each(|(place, entry)| known[place] = entry);
         }
     }
 
     fn has(&self, chain: &Hash, ids: &[Hash]) -> Vec<bool> {
         let Ok(known) = self.0.try_read() else { return Vec::new() };
-        ids.iter().map(|id| Submitted::entry(chain, id)).map(|(place, entry)| known[place] == entry).collect()
+        ids.iter().map(|id| Transactions::entry(chain, id)).map(|(place, entry)| known[place] == entry).collect()
     }
 }
 
@@ -111,12 +112,12 @@ mod tests {
     use crate::{ChainId, Purpose, SecretKey, Signature};
 
     #[test]
-    fn a_submission_vouches_only_for_its_own_id_on_its_own_chain() {
-        let (submitted, chain, id) = (Submitted::new(), Hash::of(b"chain"), Hash::of(b"id"));
-        submitted.note(&chain, [&id].into_iter());
+    fn a_transaction_vouches_only_for_its_own_id_on_its_own_chain() {
+        let (transactions, chain, id) = (Transactions::new(), Hash::of(b"chain"), Hash::of(b"id"));
+        transactions.note(&chain, [&id].into_iter());
         let neighbour = Hash(std::array::from_fn(|n| id.0[n] ^ u8::from(n == 31)));
-        assert_eq!(submitted.has(&chain, &[neighbour, id, chain]), [false, true, false]);
-        assert_eq!(submitted.has(&Hash::ZERO, &[id]), [false]);
+        assert_eq!(transactions.has(&chain, &[neighbour, id, chain]), [false, true, false]);
+        assert_eq!(transactions.has(&Hash::ZERO, &[id]), [false]);
     }
 
     #[test]

@@ -3,15 +3,19 @@
 //! A pool leaves with the witness's next receipt, which goes to the same gateways, so it mostly costs no send. Each batch also
 //! goes to a second hub as a *spare*. That one gets the first one's pools, and passes on only what they fail to bring.
 
+use std::collections::BTreeMap;
+
 use tidewater_messages::{MAX_BATCH_BYTES, Message, Output, PooledBatch};
 use tidewater_rules::{Duty, GatewayId, Slot, encode};
-use tidewater_time::{Moment, Span};
+use tidewater_time::{Moment, RateLimiter, Span};
 
-use super::send_to_duty;
+use super::{MAX_POOLED_BYTES, POOLED_BYTES_PER_S, send_to_duty};
 use crate::Context;
 
 /// A first hub whose receipts keep coming gets this many times the usual patience.
 const MOST_PATIENCES: u64 = 4;
+/// A gateway may be this far ahead of its rate. An honest one is, when a hub that has stood still reads its batches together.
+const MAX_DEBT: Span = Span::from_ms(400);
 
 struct Held {
     batch: PooledBatch,
@@ -24,19 +28,25 @@ struct Held {
 #[derive(Default)]
 pub(crate) struct Hub {
     held: Vec<Held>,
-    bytes: usize,
+    /// What each other gateway has handed over. A hub sends that ten times, so none may hand over more than an honest one would.
+    shares: BTreeMap<GatewayId, RateLimiter>,
     /// Until then a pool waits for a receipt. After a pause, a batch leaves at once.
     waits_until: Moment,
 }
 
 impl Hub {
     pub fn add(&mut self, ctx: &Context, batch: PooledBatch, spare_for: Option<GatewayId>) {
-        if self.bytes + batch.size() <= MAX_BATCH_BYTES {
-            self.bytes += batch.size();
-            let patience = spare_for.map_or(Span::ZERO, |_| ctx.distance.hub_patience());
-            let spare = spare_for.map(|first| (first, ctx.now + MOST_PATIENCES * patience));
-            self.held.push(Held { batch, due_at: ctx.now + patience, spare });
+        // The hub's own batches are bounded by its send window.
+        if Some(batch.origin) != ctx.me {
+            let (share, bytes) = (self.shares.entry(batch.origin).or_default(), batch.size());
+            if bytes > MAX_POOLED_BYTES || share.debt(ctx.now) > MAX_DEBT {
+                return;
+            }
+            share.charge(ctx.now, bytes as u64, POOLED_BYTES_PER_S);
         }
+        let patience = spare_for.map_or(Span::ZERO, |_| ctx.distance.hub_patience());
+        let spare = spare_for.map(|first| (first, ctx.now + MOST_PATIENCES * patience));
+        self.held.push(Held { batch, due_at: ctx.now + patience, spare });
     }
 
     /// A receipt shows that its signer runs. Its pool may still wait here for the check of its signatures, and to pass the same
@@ -51,27 +61,29 @@ impl Hub {
 
     /// Drops the spares of what another hub has passed on. Only a hub that was given a batch knows its tag.
     pub fn hear_pool(&mut self, batches: &[PooledBatch]) {
-        let is_needless =
-            |held: &mut Held| held.spare.is_some() && batches.iter().any(|batch| batch.tag == held.batch.tag);
-        self.bytes -= self.held.extract_if(.., is_needless).map(|held| held.batch.size()).sum::<usize>();
+        self.held.retain(|held| held.spare.is_none() || batches.iter().all(|batch| batch.tag != held.batch.tag));
     }
 
     pub fn deadline(&self) -> Moment {
         self.held.iter().map(|held| held.due_at).min().unwrap_or(Moment::NEVER).max(self.waits_until)
     }
 
-    /// Sends a pool if it is time.
+    /// Sends what is due, if it is time for a pool.
     pub fn poll(&mut self, ctx: &mut Context, slot: Slot, duty: &Duty) {
         let is_vote = |output: &Output| matches!(output, Output::Send { message: Message::Vote(_), .. });
         if self.held.is_empty() || !(ctx.now >= self.deadline() || ctx.outputs().iter().any(is_vote)) {
             return;
         }
-        let batches = Vec::from_iter(self.held.extract_if(.., |held| held.due_at <= ctx.now).map(|held| held.batch));
-        let bytes: usize = batches.iter().map(PooledBatch::size).sum();
-        if bytes > 0 {
-            (self.bytes, self.waits_until) = (self.bytes - bytes, ctx.now + ctx.distance.pool_period());
-            let pool = |copied| Message::Pool { slot, batches, copied };
-            if let Some(copy) = send_to_duty(ctx, duty, bytes, pool) {
+        let now = ctx.now;
+        let mut due = self.held.extract_if(.., |held| held.due_at <= now).map(|held| held.batch).peekable();
+        while due.peek().is_some() {
+            let (mut batches, mut bytes) = (Vec::new(), 0);
+            while let Some(batch) = due.next_if(|batch| bytes + batch.size() <= MAX_BATCH_BYTES) {
+                bytes += batch.size();
+                batches.push(batch);
+            }
+            self.waits_until = now + ctx.distance.pool_period();
+            if let Some(copy) = send_to_duty(ctx, duty, bytes, |copied| Message::Pool { slot, batches, copied }) {
                 // It has not checked the signatures, and its loop has no time for that.
                 let from = ctx.public_key();
                 ctx.outputs().push(Output::Reassembled { from, message: encode(&copy) });

@@ -9,7 +9,8 @@
 //! | Light, with many neighbours and a witness among them | That is its [hub], and copies pools of batches | Two for each batch |
 //! | Any other | It copies them itself | Eleven for each batch |
 //!
-//! No wait enters into that choice, and where two gateways disagree it only costs messages.
+//! A gateway also leaves its hubs for a slot in which the leader lacks one of its batches. Where two gateways disagree, it only
+//! costs messages.
 
 pub mod coded;
 pub mod hub;
@@ -24,7 +25,9 @@ use crate::{Context, Peers, distance::FEW_GATEWAYS};
 
 /// From this rate on, a gateway's batches fill datagrams by themselves. A hub would save little, and have much to send.
 const HEAVY_BYTES_PER_S: u64 = 300_000;
-/// Such a gateway sends more often, as long as each batch has this much.
+/// The most that a gateway hands to hubs, while its rate has yet to show that it is heavy.
+const POOLED_BYTES_PER_S: u64 = 2 * HEAVY_BYTES_PER_S;
+/// A heavy gateway sends more often, as long as each batch has this much.
 const FILLED_BYTES: u64 = 2_400;
 /// A larger batch has a large transaction, which would hold up the rest of a pool.
 const MAX_POOLED_BYTES: usize = 40 << 10;
@@ -104,7 +107,7 @@ impl Route {
             return Way::Inlined;
         }
         let Some(hubs) = self.hubs(ctx, slot).filter(|_| bytes <= MAX_POOLED_BYTES) else { return Way::Copied };
-        self.pooled.charge(ctx.now, hubs.second.map_or(0, |_| bytes as u64), 2 * HEAVY_BYTES_PER_S);
+        self.pooled.charge(ctx.now, hubs.second.map_or(0, |_| bytes as u64), POOLED_BYTES_PER_S);
         Way::Pooled(hubs)
     }
 

@@ -367,3 +367,35 @@ fn a_hub_whose_copies_hold_saving_up_is_inlined_for_longer_each_time() {
     let spare = duty.rule.spare();
     assert_eq!([spare, spare + 1, spare + 1, spare + 1].map(&mut inlined_ms), [0, 125, 500, 2_000]);
 }
+
+/// Hands a hub `count` batches of about 30 kB from `origin` at once.
+fn hand_large(rig: &mut Rig, origin: GatewayId, count: u64) {
+    let batch = tagged(rig, origin, 0, 0, &rig.transactions(1, 30_000)[0]);
+    for from in 0..count {
+        let batch = PooledBatch { from, to: from + 1, ..batch.clone() };
+        rig.hear(origin, Message::ToHub { slot: SLOT, batch, spare_for: None });
+    }
+}
+
+#[test]
+fn a_gateway_that_floods_its_hub_gets_only_its_share_and_crowds_nobody_out() {
+    let mut rig = gateway(duty().witnesses[0], |_, said| said);
+    let [flooder, honest] = [0, 1].map(|place| members().nth(place).unwrap());
+    let mut passed = Vec::new();
+    for _ in 0..100 {
+        hand_large(&mut rig, flooder, 20);
+        passed.extend(pooled(&mut rig, 10 * MS));
+    }
+    assert!((20..=30).contains(&passed.len()), "{} batches in a second", passed.len());
+    hand_large(&mut rig, flooder, 20);
+    hand_large(&mut rig, honest, 1);
+    assert!(pooled(&mut rig, 10 * MS).contains(&honest));
+}
+
+#[test]
+fn a_witness_pools_all_of_its_own_backlog() {
+    let mut rig = gateway(duty().witnesses[0], |_, said| said);
+    let me = rig.me;
+    hand_large(&mut rig, me, 30);
+    assert_eq!(pooled(&mut rig, Span::ZERO), [me; 30]);
+}
