@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A rest is this part of the round trip between gateways, within these bounds in microseconds.
-const RESTS_PER_TRIP: u64 = 24;
+const RESTS_PER_TRIP: u64 = 48;
 const RESTS: (u64, u64) = (100, 1_000);
 const TYPICAL_TRANSACTION_BYTES: usize = 200;
 

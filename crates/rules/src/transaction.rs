@@ -353,10 +353,13 @@ impl Entries {
 
     /// Checks the chain and signature of every entry of `lists`, in one batch. If all pass, no later check costs anything.
     pub fn check_together(chain: &ChainId, lists: &[&Entries]) -> Result<(), Invalid> {
-        let mut batch = Batch::default();
-        lists.iter().try_for_each(|entries| entries.collect(chain, &mut batch))?;
+        // The same batch often comes from two hubs at once.
+        let (mut distinct, mut batch) = (lists.to_vec(), Batch::default());
+        distinct.sort_unstable_by_key(|entries| entries.ids());
+        distinct.dedup_by_key(|entries| entries.ids());
+        distinct.iter().try_for_each(|entries| entries.collect(chain, &mut batch))?;
         batch.verify(chain)?;
-        verified::note_transactions(&chain.hash, lists.iter().flat_map(|entries| entries.ids()));
+        verified::note_transactions(&chain.hash, distinct.iter().flat_map(|entries| entries.ids()));
         lists.iter().for_each(|entries| entries.checked.set());
         Ok(())
     }

@@ -17,10 +17,10 @@ impl Scheme for Counting {
     }
 }
 
-/// Whether a batch passes as it comes off the wire, and how many signatures that took.
+/// Whether two copies of a batch pass as they come off the wire, and how many signatures that took.
 fn check(chain: &ChainId, transactions: &[Transaction]) -> (bool, usize) {
-    let batch: Entries = borsh::from_slice(&encode(&Entries::from_iter(transactions))).unwrap();
-    (Entries::check_together(chain, &[&batch]).is_ok(), CHECKED.swap(0, Relaxed))
+    let copies: [Entries; 2] = [(); 2].map(|()| borsh::from_slice(&encode(&Entries::from_iter(transactions))).unwrap());
+    (Entries::check_together(chain, &copies.each_ref()).is_ok(), CHECKED.swap(0, Relaxed))
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! Witnesses that each wrote to every gateway in a fragment would send hundreds of messages for it. So each
 //! gateway is given an aggregator in its own zone, which gathers the receipts and passes them on in one message. The aggregator's
-//! neighbour does the same, so that no one witness or link can hold an answer up.
+//! neighbour does the same, so that no one witness or link can hold an answer up. Under strain the neighbour answers only if the
+//! aggregator's own receipt is not among the first.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -114,6 +115,14 @@ impl Aggregator {
         origins.retain(|origin| is_mine(origin) && Some(origin.gateway) != ctx.me);
         // Runs that overlap would let a leader have each id sent hundreds of times.
         origins.dedup_by(|next, kept| next.first < kept.first.saturating_add(kept.count));
+        // A gateway whose batches have come by both of its hubs has several runs in a row, and needs only one answer.
+        origins.dedup_by(|next, kept| {
+            let goes_on = next.gateway == kept.gateway && next.first == kept.first.saturating_add(kept.count);
+            if goes_on {
+                (kept.count, kept.taken) = (kept.count.saturating_add(next.count), next.taken);
+            }
+            goes_on
+        });
         if !origins.is_empty() {
             self.pending.insert(fragment.id(), (fragment, origins));
         }
@@ -124,15 +133,19 @@ impl Aggregator {
 
     /// Receipts vouch for a fragment's ancestors too, so this also answers for those whose own receipts were lost.
     pub fn certified(&mut self, ctx: &mut Context, duty: &Duty, chain: &Chain, certificate: &Certificate) {
+        let (me, is_strained) = (ctx.me, ctx.distance.is_strained());
+        let is_prompt = |witness| certificate.signatures.iter().any(|(signer, _)| *signer == witness);
+        let needs_answer =
+            |origin: &&Origin| Some(origin.aggregator) == me || !(is_strained && is_prompt(origin.aggregator));
         let mut later = VecDeque::new();
         let mut header = Some(certificate.header);
         while let Some(saved) = header.filter(|_| later.len() <= MAX_HEADERS)
             && self.pending.first_key_value().is_some_and(|(lowest, _)| lowest.position <= saved.position())
         {
             if let Some((fragment, origins)) = self.pending.remove(&saved.id()) {
-                for origin in origins {
+                for origin in origins.iter().filter(needs_answer) {
                     let placed =
-                        Message::placed(&fragment, &origin, certificate.signatures.clone(), later.clone().into());
+                        Message::placed(&fragment, origin, certificate.signatures.clone(), later.clone().into());
                     let delivery =
                         if origin.aggregator == duty.leader { Delivery::Urgent } else { Delivery::Redundant };
                     placed.into_iter().for_each(|placed| ctx.send([origin.gateway], delivery, placed));

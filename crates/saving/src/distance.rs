@@ -1,8 +1,8 @@
 //! How long batches and fragments are gathered. It follows from the distance between gateways and from the line.
 //!
 //! Each batch and each fragment costs the same messages whatever it holds, so gathering may add a fixed share to the trip.
-//! In a large set, a wait far beyond what the distance explains lengthens them, so that saturated gateways on duty get
-//! fewer messages.
+//! A large set is *strained* while waits exceed what the distance explains. The periods then grow and second paths wait for the
+//! first to fail, so that saturated gateways on duty get fewer messages. journal/second-paths-and-periods.md has the figures.
 
 use tidewater_time::Span;
 
@@ -10,9 +10,9 @@ use crate::Loss;
 
 const BATCH_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(12));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
-/// Sound gateways save within three and a half round trips, or this.
+/// Sound gateways save within three round trips, or this.
 const LEAST_SOUND_WAIT: Span = Span::from_ms(8);
-/// The batch period grows by a third of any longer wait, up to this, and the cut period by a quarter.
+/// The batch period grows by a third of any longer wait, up to this, and the cut period by half as much.
 const MAX_EASING: Span = Span::from_ms(28);
 /// A busy hub's pool takes this long to reach another, however near that is.
 const HUB_MARGIN: Span = Span::from_ms(2);
@@ -65,7 +65,7 @@ impl Distance {
 
     /// The same where batches are pooled, or are few for their bytes.
     pub(crate) fn short_batch_period(self) -> Span {
-        let twelfths = if self.gateways <= FEW_GATEWAYS { 4 } else { 3 + 2 * u64::from(self.loss.is_heavy_in_runs()) };
+        let twelfths = 4 + u64::from(self.gateways > FEW_GATEWAYS && self.loss.is_heavy_in_runs());
         self.period(twelfths, BATCH_PERIODS) + self.easing()
     }
 
@@ -76,17 +76,24 @@ impl Distance {
 
     /// The least time between a leader's fragments. Each costs everyone on duty ten sends, and more with many gateways to answer.
     pub fn cut_period(self) -> Span {
-        self.period(3 + u64::from(self.gateways > MANY_GATEWAYS), CUT_PERIODS) + self.easing() / 4
+        self.period(if self.gateways > MANY_GATEWAYS { 6 } else { 3 }, CUT_PERIODS) + self.easing() / 2
+    }
+
+    fn unexplained_wait(self) -> Span {
+        self.wait.saturating_sub(LEAST_SOUND_WAIT.max(3 * self.round_trip))
     }
 
     fn easing(self) -> Span {
-        let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
-        if self.gateways > MANY_GATEWAYS { MAX_EASING.min(excess / 3) } else { Span::ZERO }
+        if self.gateways > MANY_GATEWAYS { MAX_EASING.min(self.unexplained_wait() / 3) } else { Span::ZERO }
     }
 
-    /// How long a second hub waits for the first one's pool. Under overload, early repeats would add to it.
+    pub(crate) fn is_strained(self) -> bool {
+        self.gateways > FEW_GATEWAYS && self.unexplained_wait() > Span::ZERO
+    }
+
+    /// How long a second hub waits for the first one's pool. Usually the two race, so that a hub which stalls delays nobody.
     pub(crate) fn hub_patience(self) -> Span {
-        self.pool_period() + HUB_MARGIN + self.easing()
+        if self.is_strained() { self.pool_period() + HUB_MARGIN + self.easing() } else { Span::ZERO }
     }
 
     /// Whether its users' waits are about what the distance explains. Only then does a sudden delay point to one machine, and not
@@ -121,7 +128,7 @@ mod tests {
             let distance = Distance { wait: Span::from_ms(wait_ms), gateways: 64, ..Distance::default() };
             (distance.batch_period().ms(), distance.cut_period().ms())
         };
-        assert_eq!([0, 42, 78, 500].map(periods_ms), [(6, 4), (6, 4), (18, 7), (34, 11)]);
+        assert_eq!([0, 36, 72, 500].map(periods_ms), [(6, 6), (6, 6), (18, 12), (34, 20)]);
     }
 
     #[test]

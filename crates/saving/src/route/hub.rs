@@ -1,7 +1,7 @@
 //! A hub: a witness that pools its neighbours' batches, and sends the others on duty one stream in place of many.
 //!
 //! A pool leaves with the witness's next receipt, which goes to the same gateways, so it mostly costs no send. Each batch also
-//! goes to a second hub as a *spare*. That one gets the first one's pools, and passes on only what they fail to bring.
+//! goes to a second hub as a *spare*, which passes it on too. Under strain it passes on only what the first one's pools fail to bring.
 
 use std::collections::BTreeMap;
 

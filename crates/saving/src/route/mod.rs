@@ -6,7 +6,7 @@
 //! | Gateway | Way | Messages to those on duty |
 //! | --- | --- | --- |
 //! | Quiet | The leader inlines its batches, whole or [coded] | One for each batch |
-//! | Light, with many neighbours and a witness among them | That is its [hub], and copies pools of batches | Two for each batch |
+//! | Light, with many neighbours and a witness near it or the leader | That is its [hub], and copies pools of batches | Two for each batch |
 //! | Any other | It copies them itself | Eleven for each batch |
 //!
 //! A gateway also leaves its hubs for a slot in which the leader lacks one of its batches. Where two gateways disagree, it only

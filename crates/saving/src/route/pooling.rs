@@ -42,24 +42,31 @@ impl Pooling {
         self.candidates = strong.map(|(id, said)| (*id, said.lateness_us.into())).collect();
     }
 
-    /// Its hubs for `slot`, if a witness nearby will do.
+    /// Its hubs for `slot`, if a witness on the way to the leader will do.
     pub fn hubs(&self, ctx: &Context, slot: Slot) -> Option<Hubs> {
         let has_pools = ctx.schedule.rules(slot).is_ok_and(|rules| rules >= POOL_RULES);
         let (me, duty) = ctx.me.zip(ctx.duty(slot)).filter(|_| has_pools && slot > self.avoided_through)?;
         if duty.witnesses.contains(&me) {
             return (!self.candidates.is_empty()).then_some(Hubs { first: me, second: None });
         }
-        let able = duty.witnesses.iter().filter_map(|id| self.candidates.get_key_value(id));
-        let (mut near, far): (Vec<_>, Vec<_>) = able.partition(|(id, _)| ctx.neighbours.contains(id));
-        let most_late_us = near.iter().map(|(_, late_us)| **late_us).min()? * 3 / 2 + STUTTER_US;
+        let able = || duty.witnesses.iter().filter_map(|id| self.candidates.get_key_value(id));
         // Their places among the neighbours spread gateways evenly.
         let place = ctx.neighbours.range(..me).count();
-        let first = place % near.len();
-        near.rotate_left(first);
-        near.sort_by_key(|(_, late_us)| **late_us > most_late_us);
-        // A far second hub gets the spare later, and the first one's pool later by as much.
-        let (second, _) = near.get(1).or(far.get(place % far.len().max(1)))?;
-        Some(Hubs { first: *near[0].0, second: Some(**second) })
+        let ranked = |is_in: &dyn Fn(&GatewayId) -> bool| {
+            let mut hubs = Vec::from_iter(able().filter(|(id, _)| is_in(id)));
+            let most_late_us = hubs.iter().map(|(_, late_us)| **late_us * 3 / 2 + STUTTER_US).min();
+            let first = place % hubs.len().max(1);
+            hubs.rotate_left(first);
+            hubs.sort_by_key(|(_, late_us)| Some(**late_us) > most_late_us);
+            hubs.into_iter().map(|(id, _)| *id)
+        };
+        // A hub beside the leader is no detour either. Any other adds a leg, which only a second hub may.
+        let is_near = |id: &GatewayId| ctx.neighbours.contains(id);
+        let is_beside_leader = |id: &GatewayId| !is_near(id) && ctx.share_a_zone(*id, duty.leader);
+        let mut on_the_way = ranked(&is_near).chain(std::iter::once_with(|| ranked(&is_beside_leader)).flatten());
+        let first = on_the_way.next()?;
+        let second = on_the_way.next().or_else(|| ranked(&|id| *id != first).next())?;
+        Some(Hubs { first, second: Some(second) })
     }
 
     pub fn avoid_through(&mut self, slot: Slot) {

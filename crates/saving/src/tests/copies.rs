@@ -97,6 +97,22 @@ fn an_aggregator_s_neighbour_answers_too_unless_its_line_is_narrow() {
 }
 
 #[test]
+fn under_strain_the_neighbour_answers_only_for_an_aggregator_whose_receipt_is_late() {
+    for (is_late, answers) in [(false, 0), (true, 1)] {
+        let mut rig = Rig::voting();
+        (rig.base.ctx.saving.distance.wait, rig.base.ctx.saving.distance.gateways) = (100 * MS, 64);
+        let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(1, 0));
+        let (aggregator, mut receipts) = (other_witness(&rig, 6), Certificate::clone(&receipts));
+        receipts.signatures.retain(|(signer, _)| *signer != aggregator);
+        receipts.signatures.extend((!is_late).then_some((aggregator, Signature([0; 64]))));
+        let origins = vec![Origin { gateway: rig.leader, first: 0, count: 1, taken: 0, aggregator }];
+        rig.hear(rig.leader, Message::Propose { fragment, origins });
+        rig.with(|saving, scope| saving.formed(scope, receipts.into()));
+        assert_eq!(rig.sent().filter(|message| matches!(message, Message::Placed { .. })).count(), answers);
+    }
+}
+
+#[test]
 fn a_witness_that_is_behind_at_a_handoff_still_fills_its_slot_s_last_compact_fragments() {
     for heard_before in 0..2 {
         let mut rig = Rig::voting();
@@ -115,15 +131,16 @@ fn a_witness_that_is_behind_at_a_handoff_still_fills_its_slot_s_last_compact_fra
 }
 
 #[test]
-fn an_aggregator_names_each_entry_once_whatever_the_origins_claim() {
+fn an_aggregator_names_each_entry_once_and_in_one_answer_whatever_the_origins_claim() {
     let mut rig = Rig::voting();
     let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(4, 0));
     let origin = |(first, count)| Origin { gateway: rig.leader, first, count, taken: 0, aggregator: rig.me };
     let origins = [(0, 2), (0, 4), (1, 1), (2, 2), (u32::MAX, u32::MAX)].map(origin).to_vec();
     rig.hear(rig.leader, Message::Propose { fragment: fragment.clone(), origins });
     rig.with(|saving, scope| saving.formed(scope, receipts));
-    let named = rig.sent().flat_map(|message| if let Message::Placed { ids, .. } = message { ids } else { Vec::new() });
-    assert_eq!(named.collect::<Vec<_>>(), fragment.entries().ids());
+    let named =
+        rig.sent().filter_map(|message| if let Message::Placed { ids, .. } = message { Some(ids) } else { None });
+    assert_eq!(named.collect::<Vec<_>>(), [fragment.entries().ids()]);
 }
 
 /// The witness takes its copies as checked, so nothing else may get into a fragment that way.

@@ -125,7 +125,7 @@ fn a_surge_is_copied_before_the_rate_shows_it() {
 }
 
 #[test]
-fn a_gateway_with_no_witness_nearby_copies_its_own_batches_and_the_leader_gets_them_last() {
+fn a_gateway_with_no_witness_nearby_uses_those_in_the_leader_s_zone() {
     let mut rig = member();
     let mut hubs_beside = |near| {
         rig.base.ctx.saving.follow_round_trips(members().chain([near]).map(|id| (id, MS)).collect());
@@ -133,7 +133,14 @@ fn a_gateway_with_no_witness_nearby_copies_its_own_batches_and_the_leader_gets_t
         hubs_of(&mut rig).map(|hubs| (hubs.first, hubs.second.is_some_and(|id| id != near && duty().involves(id))))
     };
     assert_eq!(hubs_beside(duty().witnesses[0]), Some((duty().witnesses[0], true)));
-    assert_eq!(hubs_beside(members().last().unwrap()), None);
+    // The whole set has one zone.
+    assert!(hubs_beside(members().last().unwrap()).is_some_and(|(first, _)| duty().witnesses.contains(&first)));
+}
+
+#[test]
+fn a_gateway_with_no_witness_that_can_pool_copies_its_own_batches_and_the_leader_gets_them_last() {
+    let mut rig = gateway(member().me, |id, said| Presence { declines: duty().witnesses.contains(&id), ..said });
+    assert_eq!(hubs_of(&mut rig), None);
     let sent = forward(&mut rig, Span::ZERO, 0..1);
     assert!(sent.iter().all(|(_, sent)| matches!(sent, Message::Forward { copied: true, .. })));
     assert_eq!((sent[0].0.len(), &sent[1].0[..]), (10, &[rig.leader][..]));
@@ -227,10 +234,24 @@ fn a_pool_leaves_at_once_after_a_pause_and_else_with_the_next_receipt_or_when_th
     assert_eq!([5 * MS, MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![3]]);
 }
 
-#[test]
-fn a_second_hub_soon_passes_on_what_the_first_has_not_and_nothing_else() {
-    let (me, first) = (duty().witnesses[0], duty().witnesses[1]);
+/// A witness whose own users wait far longer than the distance explains.
+fn strained(me: GatewayId) -> Rig {
     let mut rig = gateway(me, |_, said| said);
+    (rig.base.ctx.saving.distance.wait, rig.base.ctx.saving.distance.gateways) = (100 * MS, GATEWAYS as usize);
+    rig
+}
+
+#[test]
+fn a_second_hub_races_the_first() {
+    let mut rig = gateway(duty().witnesses[0], |_, said| said);
+    hand(&mut rig, 1, Some(duty().witnesses[1]));
+    assert_eq!(pooled(&mut rig, Span::ZERO), [1]);
+}
+
+#[test]
+fn under_strain_a_second_hub_soon_passes_on_what_the_first_has_not_and_nothing_else() {
+    let (me, first) = (duty().witnesses[0], duty().witnesses[1]);
+    let mut rig = strained(me);
     let [passed, held] = [1, 2].map(|origin| hand(&mut rig, origin, Some(first)));
     rig.hear(first, pool(vec![passed, PooledBatch { tag: [0; _], ..held }]));
     assert_eq!([7 * MS, MS, 50 * MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![2], vec![]]);
@@ -240,7 +261,7 @@ fn a_second_hub_soon_passes_on_what_the_first_has_not_and_nothing_else() {
 fn only_the_first_hub_s_receipts_put_a_spare_off_and_not_for_long() {
     let [me, first, other] = [0, 1, 2].map(|place| duty().witnesses[place]);
     let waits_ms = |signer| {
-        let mut rig = gateway(me, |_, said| said);
+        let mut rig = strained(me);
         hand(&mut rig, 1, Some(first));
         (1..100).find(|_| {
             rig.hear(signer, receipt(signer));
