@@ -232,7 +232,8 @@ impl Clients {
         if !fits(|amount| amount.count, MAX_WAITING) || !fits(|amount| amount.bytes, MAX_WAITING_BYTES) {
             return false;
         }
-        let allowed = Pace { bytes: ADDRESS_BYTES_PER_S as usize, time: 1_000 * MS };
+        // An address that is beyond its rate waits for no trouble that will pass, so it gets half the room.
+        let allowed = Pace { bytes: ADDRESS_BYTES_PER_S as usize / 2, time: 1_000 * MS };
         let allowed = matches!(client, Client::Address(_)).then_some(allowed);
         let measured = account.and_then(|account| account.drain?.pace(now));
         let held_bytes = own.bytes - self.in_flight_of(client) + ahead.total.bytes;

@@ -117,16 +117,16 @@ fn a_queue_has_room_for_what_it_serves_in_time_and_more_for_small_senders() {
 }
 
 #[test]
-fn an_address_has_room_for_what_its_rate_allows_in_time() {
+fn an_address_has_room_for_half_of_what_its_rate_allows_in_time() {
     let (mut clients, new) = (Clients::default(), submission(Client::Address(0), 1, 1_000));
     let bytes = fill(&mut clients, Moment::START, &new, Windows::new(0, TRIP)) * new.transaction.bytes().len();
-    assert!((6_500_000..6_502_000).contains(&bytes), "{bytes}");
+    assert!((3_250_000..3_252_000).contains(&bytes), "{bytes}");
 }
 
 #[test]
 fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
     let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
-    let taken = [0, 1].map(|n| fill(&mut clients, Moment::START, &submission(Client::Address(n), 1, 0), windows));
+    let taken = [0, 1].map(|n| fill(&mut clients, Moment::START, &submission(Client::Trusted(n), 1, 0), windows));
     assert_eq!(taken, [50_000, 25_000]);
 }
 
