@@ -37,17 +37,28 @@ impl Mode {
 const RESERVE_BYTES: u64 = 128 << 10;
 
 /// What no copy of a file carries along. Renaming it, or changing its owner, mode or times, changes none of this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Identity {
     inode: u64,
     /// Inode numbers are used again. Zero if the file system does not say.
     born_unix_ns: u128,
-    /// A copy that is written over the file keeps its inode, but truncates it, which frees the reserve.
+    /// A copy that truncates the file frees the reserve. So does a defragmenter.
     has_reserve: bool,
 }
 
 impl Identity {
-    /// Whether `now` is of the same file, and no copy has been written over that.
+    /// The identity of `file`, for its contents to name. It counts on a reserve only where a later file could not be told from
+    /// this one, for lack of a birth time.
+    pub(crate) fn give(file: &dyn DiskFile) -> io::Result<Identity> {
+        let found = file.identity()?;
+        if found.born_unix_ns != 0 {
+            return Ok(Identity { has_reserve: false, ..found });
+        }
+        file.reserve();
+        file.identity()
+    }
+
+    /// Whether `now` is of the same file, and has any reserve that this had.
     pub fn survives_in(&self, now: &Identity) -> bool {
         let births = [self.born_unix_ns, now.born_unix_ns];
         self.inode == now.inode

@@ -17,8 +17,8 @@ use crate::{
     Notice,
     frame::Address,
     journal::{Journal, Recent, State, WRITE_OUT_BYTES},
-    mark::{Mark, MarkFile},
-    runs::{self, Note, Progress},
+    marker::Marker,
+    runs::{self, Noter},
     tail::Tail,
 };
 
@@ -29,43 +29,24 @@ const SYNC_BYTES: usize = 16 << 20;
 /// So what nobody waits for is written after a random pause, and a burst in parts.
 const PAUSE_MICROS: Range<u64> = 4_000..36_000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// Votes wait while the note of runs is tried, and its disk may be slow to fail. So the pauses between tries double, up to this.
-const MAX_NOTE_PAUSE: Duration = Duration::from_secs(60);
-/// How often syncs look whether the mark has kept its reserve.
-const RENEW_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Flusher {
     journal: Arc<Journal>,
     tail: Option<Tail>,
     /// Where the first frame goes.
     first: Address,
-    /// Opened at the first sync, since a full disk may not let it be created.
-    mark: Option<MarkFile>,
-    marked: Option<Mark>,
+    pub marker: Marker,
     last_sync: Instant,
-    renew_at: Instant,
-    noted: Option<Slot>,
-    /// Open once the run is noted.
-    progress: Option<Progress>,
-    /// When the note last could not be written, and how long after that it is tried again.
-    note_failed: Option<(Instant, Duration)>,
+    /// How far this run has synced.
+    synced: Option<Address>,
+    /// From when the run takes part in a slot.
+    noter: Option<Noter>,
 }
 
 impl Flusher {
     pub fn new(journal: Arc<Journal>) -> Flusher {
-        let first = journal.state.lock().synced;
-        Flusher {
-            journal,
-            tail: None,
-            first,
-            mark: None,
-            marked: None,
-            last_sync: Instant::now(),
-            renew_at: Instant::now(),
-            noted: None,
-            progress: None,
-            note_failed: None,
-        }
+        let (first, marker) = (journal.state.lock().synced, Marker::new(journal.clone()));
+        Flusher { journal, tail: None, first, marker, last_sync: Instant::now(), synced: None, noter: None }
     }
 
     pub fn run(mut self) {
@@ -110,21 +91,18 @@ impl Flusher {
             };
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
-            let unnoted = state.run.took_part.filter(|slot| self.noted != Some(*slot));
+            let reached = state.run.reached(&state.view);
             // A disk that lacks room for all may have it for a part, and what a start has cut off gives room back for each part.
             let steps = if stalled { state.steps_before(end) } else { Vec::new() };
             drop(state);
-            if closing {
-                self.renew_at = Instant::now();
-            }
+            let (began, synced_before) = (Instant::now(), self.synced);
             let twice = wanted.is_some() && !is_confirmed && !closing;
             let stepped = steps.into_iter().try_for_each(|step| self.sync_to(step, false));
-            let failure = stepped.and_then(|()| if sync { self.sync_to(end, twice) } else { self.write_to(end) }).err();
-            if let Some(took_part) = unnoted.filter(|_| sync && failure.is_none()) {
-                self.note_run(took_part, closing);
-            }
-            if sync && failure.is_none() {
-                self.note_progress();
+            let written = stepped.and_then(|()| if sync { self.sync_to(end, twice) } else { self.write_to(end) });
+            let sync_time = (self.synced != synced_before).then(|| began.elapsed());
+            let failure = written.and_then(|()| if sync { self.marker.replace_if_spent() } else { Ok(()) }).err();
+            if let Some(slot) = reached.filter(|_| sync && failure.is_none()) {
+                self.note(slot);
             }
             stalled = failure.is_some();
             journal.flushed(failure.map(|error| error.to_string()));
@@ -135,6 +113,11 @@ impl Flusher {
                 let done = if is_confirmed || is_copied { wanted.take().or(unconfirmed) } else { unconfirmed };
                 unconfirmed = wanted.take();
                 done.into_iter().for_each(|number| journal.notify(Notice::Synced(number)));
+                if !closing && sync_time.is_some_and(|time| self.marker.is_old(time)) {
+                    // No vote waits for this. A disk that has no room for it may still take the journal.
+                    _ = self.marker.replace();
+                    journal.flushed(None);
+                }
             }
             is_last = closing;
             if closing && (stalled || is_confirmed) {
@@ -145,31 +128,13 @@ impl Flusher {
         }
     }
 
-    fn note_run(&mut self, took_part: Slot, closing: bool) {
-        let journal = &self.journal;
-        let is_due = closing || self.note_failed.is_none_or(|(at, pause)| at.elapsed() >= pause);
-        let Some(path) = journal.options.runs_note.as_ref().filter(|_| is_due) else { return };
-        let owner = journal.state.lock().view.owner;
-        journal.busy_with(path.as_path().into());
-        let note = Note { disk: &*journal.folder.disk, path, owner };
-        match (note.write(took_part).and_then(|()| note.open_progress()), self.note_failed) {
-            (Ok(progress), _) => {
-                (self.noted, self.progress, self.note_failed) = (Some(took_part), Some(progress), None)
+    fn note(&mut self, slot: Slot) {
+        match (&self.noter, &self.journal.options.runs_note) {
+            (Some(noter), _) => noter.note(slot),
+            (None, Some(path)) => {
+                self.noter = Noter::start(&self.journal, path.clone(), slot).inspect_err(runs::warn).ok()
             }
-            (Err(error), None) => {
-                runs::warn(&error);
-                self.note_failed = Some((Instant::now(), RETRY_INTERVAL));
-            }
-            (Err(_), Some((_, pause))) => self.note_failed = Some((Instant::now(), MAX_NOTE_PAUSE.min(2 * pause))),
-        }
-    }
-
-    /// It comes before the sync is reported, so a backup that lacks any vote that has left falls short of it.
-    fn note_progress(&mut self) {
-        let (Some(progress), Some(file), Some(mark)) = (&self.progress, &self.mark, self.marked) else { return };
-        if let Err(error) = progress.write(file.identity, mark.synced) {
-            runs::warn(&error);
-            (self.noted, self.progress, self.note_failed) = (None, None, Some((Instant::now(), MAX_NOTE_PAUSE)));
+            (None, None) => {}
         }
     }
 
@@ -196,6 +161,7 @@ impl Flusher {
             if next >= end {
                 return Ok(());
             }
+            self.marker.raise_bound(end)?;
             let batch: Vec<Recent> = {
                 let state = self.journal.state.lock();
                 state.recent_from(next).take_while(|recent| recent.address < end).take(256).cloned().collect()
@@ -210,34 +176,14 @@ impl Flusher {
         let Some(tail) = &mut self.tail else { return Ok(()) };
         let synced = tail.sync(twice)?;
         self.last_sync = Instant::now();
-        if synced.offset == 0 {
+        if synced.offset == 0 || self.synced == Some(synced) {
             return Ok(());
         }
-        let mut is_renewed = false;
-        if let Some(mark) = self.mark.as_mut().filter(|_| self.last_sync >= self.renew_at) {
-            (is_renewed, self.renew_at) = (mark.renew()?, self.last_sync + RENEW_INTERVAL);
-        }
-        if !is_renewed && self.marked.is_some_and(|mark| mark.synced == synced) {
-            return Ok(());
-        }
-        // The address only has to be a lower bound, so it is left to the page cache. But the file may say that records were
-        // lost, or hold a ticket, which has to be gone for good before any sync of newer votes counts.
-        let mark = {
-            let view = &self.journal.state.lock().view;
-            Mark { synced, ticket: view.ticket.filter(|_| synced <= view.ticket_until) }
-        };
-        self.journal.busy_with(self.journal.folder.mark().into());
-        let file = self.mark.take().map_or_else(|| self.journal.folder.open_mark(), Ok)?;
-        let file = self.mark.insert(file);
-        file.write(mark)?;
-        if is_renewed || self.marked.is_none_or(|before| before.ticket != mark.ticket) {
-            file.sync()?;
-            self.journal.folder.sync()?;
-        }
+        self.marker.record(synced)?;
         let mut state = self.journal.state.lock();
         state.mark_synced(synced);
         self.journal.wake_appender.notify_all();
-        if self.marked.replace(mark).is_none_or(|before| before.synced.segment < synced.segment) {
+        if self.synced.replace(synced).is_none_or(|before| before.segment < synced.segment) {
             self.journal.request_upkeep(&mut state);
         }
         Ok(())

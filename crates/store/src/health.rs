@@ -2,7 +2,12 @@
 //!
 //! The writer's thread hangs with the disk. So a thread that does no I/O times it, and reports what it cannot.
 
-use std::{cell::Cell, path::Path, sync::Arc, time::Instant};
+use std::{
+    cell::Cell,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::MutexGuard;
 
@@ -15,6 +20,11 @@ use crate::{
 const LOOKS_PER_PATIENCE: u32 = 8;
 /// A disk that is only slow for a moment must not stop the node, so it gets this many looks.
 const HUNG_LOOKS: u32 = 5 * LOOKS_PER_PATIENCE;
+
+/// The pause after work that no vote needs, so that it takes only a hundredth of a slow disk's time.
+pub fn rest_after(work: Duration) -> Duration {
+    (100 * work).min(Duration::from_secs(60))
+}
 
 #[derive(Default)]
 pub struct Health {

@@ -23,10 +23,17 @@ use crate::{
 pub struct FolderEnd {
     /// The highest of each kind.
     certificates: BTreeMap<VoteKind, Arc<Certificate>>,
-    /// Those that a later frame or the file `synced` shows to be synced.
+    /// Those that a later frame or the file `synced` shows to be on the disk.
     receipts: BTreeSet<FragmentId>,
-    /// Those after them that a start would take, with the newest segment. After a power cut nothing shows the last sync.
-    in_doubt: Option<(Arc<dyn DiskFile>, Vec<FragmentId>)>,
+    /// Those after them that a start would take, if there is a segment.
+    in_doubt: Option<Doubt>,
+}
+
+struct Doubt {
+    /// The newest segment, and where its whole frames end.
+    file: Arc<dyn DiskFile>,
+    end: Address,
+    receipts: Vec<FragmentId>,
 }
 
 impl FolderEnd {
@@ -60,14 +67,16 @@ impl FolderEnd {
         self.receipts.extend(receipts.iter().filter(|(offset, _)| *offset < synced).map(|(_, id)| *id));
         if is_live && first.is_some() {
             let unproved = receipts.iter().filter(|(offset, _)| (synced..whole_below).contains(offset));
-            self.in_doubt.get_or_insert((file, unproved.map(|(_, id)| *id).collect()));
+            let end = Address { segment: name.number, offset: whole_below };
+            self.in_doubt.get_or_insert(Doubt { file, end, receipts: unproved.map(|(_, id)| *id).collect() });
         }
         Ok(first)
     }
 
     /// Makes sure of the receipts that are in doubt, which takes one sync and no write. Says whether there were any.
     pub fn settle_doubt(&mut self) -> io::Result<bool> {
-        let Some((file, receipts)) = self.in_doubt.as_mut().filter(|(_, receipts)| !receipts.is_empty()) else {
+        let Some(Doubt { file, receipts, .. }) = self.in_doubt.as_mut().filter(|doubt| !doubt.receipts.is_empty())
+        else {
             return Ok(false);
         };
         file.sync()?;
@@ -89,8 +98,8 @@ impl Store {
     /// owner's folder.
     pub fn read_end(dir: &Path, owner: &Owner, disk: Arc<dyn Disk>) -> io::Result<FolderEnd> {
         let folder = Folder { disk, dir: dir.into() };
-        let marked = folder.read_mark()?.map(|(Found::Original(mark) | Found::Copy(mark))| mark.synced);
-        let marked = marked.unwrap_or_default();
+        let read_mark = || folder.read_mark().map(|found| found.map(Found::mark).unwrap_or_default());
+        let marked = read_mark()?.synced;
         let (mut found, mut is_own) = (FolderEnd::default(), false);
         // A journal that was cut goes on with lower numbers than its cut files have, so each kind has its own newest.
         for mut files in [folder.files("log")?, folder.files("cut")?] {
@@ -102,6 +111,10 @@ impl Store {
                 oldest_needed.get_or_insert(start.resume);
             }
         }
+        // What has outlasted a power cut needs no sync. The bound is read last, since a node that has started goes on writing.
+        let bound = read_mark()?.bound;
+        let outlasted = found.in_doubt.take_if(|doubt| bound.is_some_and(|bound| doubt.end > bound));
+        found.receipts.extend(outlasted.into_iter().flat_map(|doubt| doubt.receipts));
         Ok(if is_own { found } else { FolderEnd::default() })
     }
 

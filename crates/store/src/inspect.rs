@@ -30,9 +30,7 @@ impl Store {
     /// The tenure that a start on a folder with a record would put to the ledger.
     pub fn tenure_at_start(dir: &Path, disk: Arc<dyn Disk>) -> Result<Tenure, Error> {
         let stored = TenureFile::in_folder(dir, disk.clone()).read()?;
-        let ticket = Folder { disk, dir: dir.into() }
-            .read_mark()?
-            .and_then(|(Found::Original(mark) | Found::Copy(mark))| mark.ticket);
+        let ticket = Folder { disk, dir: dir.into() }.read_mark()?.and_then(|found| found.mark().ticket);
         Ok(stored.at_start(true, ticket, Hash(rand::random())))
     }
 

@@ -1,7 +1,7 @@
 //! A node's journal, and the readers' view of the log.
 //!
 //! A [`Writer`] appends records, as a rule without blocking, and a [`Log`] shows them at once. One thread writes and syncs the
-//! segment files; another indexes and prunes them; a third times the first.
+//! segment files; another indexes and prunes them; a third times the first; a fourth notes a gateway's runs.
 //! `docs/internals/storage.md` explains the design, and `docs/reference/data-folders.md` lists the files.
 
 mod claim;
@@ -19,6 +19,7 @@ mod intake;
 mod journal;
 mod log;
 mod mark;
+mod marker;
 mod mend;
 mod moving;
 mod presence;
@@ -33,6 +34,7 @@ mod tail;
 mod types;
 mod upkeep;
 mod view;
+mod watch;
 
 use std::{
     collections::BTreeSet,
@@ -138,7 +140,9 @@ fn lock(dir: &Path, disk: Arc<dyn Disk>) -> Result<(Folder, DirLock), Error> {
 
 fn sync_new_segment(journal: Arc<Journal>) -> Result<(), Error> {
     let (end, _) = journal.state.lock().end_block();
-    Ok(Flusher::new(journal).sync_to(end, false)?)
+    let mut flusher = Flusher::new(journal);
+    flusher.sync_to(end, false)?;
+    Ok(flusher.marker.replace_if_spent()?)
 }
 
 /// The appending end of a journal. Dropping it makes one last attempt to sync.

@@ -66,8 +66,13 @@ impl Recovery<'_> {
             _ if tenure.is_pending => return Err(Error::Pending),
             _ => tenure.folder,
         };
-        let (file, synced) = (folder.open_mark()?, journal.state.lock().synced);
-        file.write(Mark { synced, ticket: Some(ticket) })?;
-        Ok(file.sync()?)
+        let mark = Mark { synced: journal.state.lock().synced, ticket: Some(ticket), bound: None };
+        // A new file, since the gateway will go on elsewhere and so outdate the backups of this one.
+        if !folder.reset_mark(mark)? {
+            let file = folder.open_mark()?;
+            file.write(mark)?;
+            file.sync()?;
+        }
+        Ok(())
     }
 }

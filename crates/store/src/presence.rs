@@ -7,10 +7,12 @@
 use std::{
     collections::BTreeSet,
     io,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
 use crate::{
+    Mode,
     folder::optional,
     frame::{Address, Reader},
     journal::Journal,
@@ -43,7 +45,9 @@ impl Presence {
         let files = optional(folder.disk.list(&folder.dir))?.unwrap_or_default();
         let files: BTreeSet<_> = files.iter().map(|file| folder.dir.join(file)).collect();
         let mut expected = segments.values().map(|name| folder.segment(*name)).chain([folder.mark()]);
-        if let Some(path) = expected.find(|path| !files.contains(path)) {
+        // A listing can miss a file that is being replaced.
+        let is_gone = |path: &PathBuf| !files.contains(path) && folder.disk.open(path, Mode::Read).is_err();
+        if let Some(path) = expected.find(is_gone) {
             return Ok(Some(format!("{} has been deleted or moved", path.display())));
         }
         let frame = self.earlier_frame.replace(last_frame).unwrap_or(last_frame);

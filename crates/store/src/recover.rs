@@ -110,7 +110,7 @@ impl Recovery<'_> {
             let (view, end) = self.replay(&segments)?;
             if synced > end {
                 return Err(Setback::Lost(end));
-            } else if self.is_out_of_date(&view, end) {
+            } else if self.is_out_of_date(&view) {
                 return Ok(Some(Contents::OutOfDate));
             }
             self.read_back(view, segments.clone(), end).map(|_| None)
@@ -127,15 +127,10 @@ impl Recovery<'_> {
         }
     }
 
-    /// Whether the gateway has since voted on another folder, or on this one beyond its `end`.
-    fn is_out_of_date(&self, view: &View, end: Address) -> bool {
-        let Some((votes, note)) = view.votes.as_ref().zip(self.note()) else { return false };
-        note.beyond(view) >= Some(votes.covers_from)
-            || self.folder.mark_identity().is_ok_and(|mark| note.was_synced_beyond(&mark, end))
-    }
-
-    fn note(&self) -> Option<Note<'_>> {
-        Some(Note { disk: &*self.folder.disk, path: self.options.runs_note.as_ref()?, owner: self.owner.hash() })
+    /// Whether the gateway has since taken part in a slot of which this folder has nothing.
+    fn is_out_of_date(&self, view: &View) -> bool {
+        let Some((votes, path)) = view.votes.as_ref().zip(self.options.runs_note.as_ref()) else { return false };
+        Note { disk: &*self.folder.disk, path, owner: self.owner.hash() }.beyond(view) >= Some(votes.covers_from)
     }
 
     fn cut(&self, segments: &BTreeMap<u32, Name>, mut at: Address) -> Result<(), Error> {
@@ -251,7 +246,7 @@ impl Recovery<'_> {
         match found {
             Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced == Address::MAX => {}
             Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced > end => return Err(Setback::Lost(end)),
-            Some(_) if self.is_out_of_date(view, end) => {
+            Some(_) if self.is_out_of_date(view) => {
                 tracing::warn!(
                     dir = %folder.dir.display(),
                     "the folder is out of date: the gateway has since voted on another, which it should be given if that is left"

@@ -1,27 +1,34 @@
-//! A note outside the folder, of the first slot that a gateway's latest run has taken part in.
+//! A note outside the folder, of a slot that a gateway has lately taken part in.
 //!
 //! Nothing on an old snapshot of a volume can show that the gateway has run since. The note does, if it was not
-//! put back too: a run takes part only in later slots than any before it. It never speaks for a folder, since the key may have
-//! run on another machine.
-//!
-//! A second file beside it says how far that run's folder was synced. A backup from the same run that is written into the existing
-//! files changes nothing else that a start could see.
+//! put back too. It never speaks for a folder, since the key may have run on another machine.
 
 use std::{
     io,
+    ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread,
+    time::{Duration, Instant},
 };
 
 use tidewater_rules::{Hash, Record, Slot};
 
 use crate::{
-    Disk, DiskFile, Identity, Mode, Owner,
+    Disk, Mode, Owner,
     folder::optional,
-    frame::Address,
+    health::rest_after,
+    journal::Journal,
     mark::{checked, if_whole},
     view::View,
 };
+
+/// The pause between two looks for a later slot. It is random, so that gateways that share a disk do not all write at a handoff.
+const PAUSE_MILLIS: Range<u64> = 250..750;
 
 /// How far the present run has come.
 #[derive(Clone, Copy, Default)]
@@ -30,20 +37,25 @@ pub struct Run {
     wished: Option<Slot>,
     /// It has given a receipt in this slot, or may vote for a checkpoint there. A run that only waits with the chain never
     /// comes to that, so a start on the wrong folder need not cost the right one its votes.
-    pub took_part: Option<Slot>,
+    took_part: Option<Slot>,
 }
 
 impl Run {
     pub fn follow(&mut self, record: &Record) {
         match (self.wished, record) {
+            (_, Record::Witnessed(id)) => self.took_part = self.took_part.max(Some(id.position.slot)),
             _ if self.took_part.is_some() => {}
-            (_, Record::Witnessed(id)) => self.took_part = Some(id.position.slot),
             (None, Record::Votes(votes)) if votes.is_record() => self.wished = Some(votes.wished),
             (Some(wished), Record::Certificate(new)) if new.header.slot > wished => {
                 self.took_part = Some(new.header.slot)
             }
             _ => {}
         }
+    }
+
+    /// The slot to note. From now on the journal will always show that slot or a later one.
+    pub fn reached(&self, view: &View) -> Option<Slot> {
+        self.took_part.map(|slot| slot.max(view.checkpoint.header.slot))
     }
 }
 
@@ -80,37 +92,72 @@ impl Note<'_> {
         took_part.filter(|slot| *slot > reached)
     }
 
-    /// The journal must have synced its records of that slot.
-    pub fn write(&self, took_part: Slot) -> io::Result<()> {
-        let path = self.read().map_or_else(|_| self.path.into(), |(path, _)| path);
-        self.disk.replace(&path, &checked(&(self.owner, took_part)))
-    }
-
-    fn progress_path(&self) -> io::Result<PathBuf> {
-        Ok(self.read()?.0.with_added_extension("synced"))
-    }
-
-    pub fn open_progress(&self) -> io::Result<Progress> {
-        Ok(Progress { file: self.disk.open(&self.progress_path()?, Mode::Write)?, owner: self.owner })
-    }
-
-    /// Whether the folder whose file `synced` is `mark` was once synced beyond `end`. The note says nothing of another folder.
-    pub fn was_synced_beyond(&self, mark: &Identity, end: Address) -> bool {
-        let bytes = self.progress_path().and_then(|path| optional(self.disk.read(&path))).inspect_err(warn);
-        let noted = bytes.ok().flatten().and_then(|bytes| if_whole::<(Hash, Identity, Address)>(&bytes));
-        noted.is_some_and(|(owner, noted, synced)| owner == self.owner && noted.survives_in(mark) && synced > end)
+    /// A run's first note replaces the file. Later ones go in place, which spares a disk the commits of its file system.
+    fn write(&self, slot: Slot, is_first: bool) -> io::Result<()> {
+        let (path, bytes) =
+            (self.read().map_or_else(|_| self.path.into(), |(path, _)| path), checked(&(self.owner, slot)));
+        if is_first {
+            return self.disk.replace(&path, &bytes);
+        }
+        let file = self.disk.open(&path, Mode::Write)?;
+        file.write_at(0, &bytes).and_then(|()| file.sync())
     }
 }
 
-/// The second file. It is only a lower bound, so it is written in place and left to the page cache.
-pub struct Progress {
-    file: Arc<dyn DiskFile>,
-    owner: Hash,
+/// Writes the notes on a thread of its own, which nobody joins: their volume may hang while the data folder's is sound.
+pub struct Noter {
+    slot: Arc<AtomicU64>,
+    /// Dropping it has the thread write once more, and end.
+    running: Option<mpsc::Sender<()>>,
+    /// Has a message once the first note has been tried, and closes when the thread ends.
+    progress: mpsc::Receiver<()>,
+    longest_wait: Duration,
 }
 
-impl Progress {
-    pub fn write(&self, mark: Identity, synced: Address) -> io::Result<()> {
-        self.file.write_at(0, &checked(&(self.owner, mark, synced)))
+impl Noter {
+    /// Waits a moment for the first note, so that as a rule it comes before the run's first receipt.
+    /// The journal must have synced its records of `slot`.
+    pub fn start(journal: &Journal, path: PathBuf, slot: Slot) -> io::Result<Noter> {
+        let (disk, owner) = (journal.folder.disk.clone(), journal.state.lock().view.owner);
+        let ((running, stop), (tried, progress)) = (mpsc::channel(), mpsc::channel());
+        let (slot, longest_wait) = (Arc::new(AtomicU64::new(slot.0)), journal.options.patience / 4);
+        let latest = slot.clone();
+        let keep = move || keep_noting(&Note { disk: &*disk, path: &path, owner }, &latest, &stop, &tried);
+        thread::Builder::new().name("store-note".into()).spawn(keep)?;
+        _ = progress.recv_timeout(longest_wait);
+        Ok(Noter { slot, running: Some(running), progress, longest_wait })
+    }
+
+    /// The journal must have synced its records of `slot`.
+    pub fn note(&self, slot: Slot) {
+        self.slot.store(slot.0, Relaxed);
+    }
+}
+
+impl Drop for Noter {
+    fn drop(&mut self) {
+        self.running = None;
+        while self.progress.recv_timeout(self.longest_wait).is_ok() {}
+    }
+}
+
+fn keep_noting(note: &Note, latest: &AtomicU64, stop: &mpsc::Receiver<()>, tried: &mpsc::Sender<()>) {
+    let (mut noted, mut is_failing, mut is_last) = (None, false, false);
+    for round in 0u64.. {
+        let (slot, began) = (Slot(latest.load(Relaxed)), Instant::now());
+        if noted != Some(slot) {
+            let outcome = note.write(slot, noted.is_none());
+            outcome.as_ref().err().filter(|_| !is_failing).into_iter().for_each(warn);
+            (noted, is_failing) = (outcome.is_ok().then_some(slot), outcome.is_err());
+        }
+        if round == 0 {
+            _ = tried.send(());
+        }
+        if is_last {
+            return;
+        }
+        let pause = Duration::from_millis(rand::random_range(PAUSE_MILLIS)).max(rest_after(began.elapsed()));
+        is_last = stop.recv_timeout(pause) != Err(RecvTimeoutError::Timeout);
     }
 }
 
@@ -121,5 +168,5 @@ pub fn runs_note_of(owner: &Owner, path: &Path, disk: &dyn Disk) -> PathBuf {
 
 /// A note that cannot be read or written must not stop the gateway.
 pub fn warn(error: &io::Error) {
-    tracing::warn!(%error, "cannot note this gateway's runs beside its key, so a backup may go unnoticed");
+    tracing::warn!(%error, "cannot note this gateway's runs beside its key, so a snapshot of its volume may go unnoticed");
 }

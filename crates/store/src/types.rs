@@ -35,7 +35,10 @@ pub struct Options {
     /// How long one write or sync may take before the disk counts as stalled.
     #[serde(skip)]
     pub patience: Duration,
-    /// A file outside the folder that notes a gateway's latest run, and so exposes a folder from an earlier one.
+    /// How long the file `synced` is used before a new one takes its place, if the disk is quick.
+    #[serde(skip)]
+    pub mark_lifetime: Duration,
+    /// A file outside the folder that notes how far a gateway has run, and so exposes a folder from before that.
     /// If it is another owner's, the name gets a further extension.
     #[serde(skip)]
     pub runs_note: Option<PathBuf>,
@@ -50,6 +53,7 @@ impl Default for Options {
             segment_bytes: 32 << 20,
             check_replay: true,
             patience: Duration::from_secs(2),
+            mark_lifetime: Duration::from_secs(4),
             runs_note: None,
         }
     }

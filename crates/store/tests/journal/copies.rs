@@ -1,6 +1,6 @@
 //! Folders that were copied, moved or put back, with the usual tools.
 
-use std::process::Command;
+use std::{os::unix::fs::MetadataExt, process::Command, time::Duration};
 
 use tidewater_rules::{Hash, Tenure};
 use tidewater_store::{Contents, Error, TenureFile};
@@ -102,6 +102,7 @@ fn receipt(slot: u64) -> Record {
     Record::Witnessed(fragment(&mut StdRng::seed_from_u64(0), &Model::new().origin, Slot(slot), 0).id())
 }
 
+/// On a volatile disk, that is a power cut which takes all that was not synced.
 fn kill(rig: Rig) {
     rig.disk.cut_power_after(0);
 }
@@ -122,29 +123,144 @@ fn a_backup_of_a_running_node_gives_no_votes_however_it_is_put_back() {
     }
 }
 
-/// As `restic restore` does by default, and as `cp` seems to on a file system that reserves no space.
+/// As `restic restore` does by default.
+const IN_PLACE: &str = "for file in data/*; do test -e copy/${file#*/} || rm $file; done && cd copy \
+    && for file in *; do dd if=$file of=../data/$file conv=notrunc status=none; done \
+    && for file in *.log; do truncate -r $file ../data/$file; done";
+
 #[test]
 fn a_backup_that_is_written_into_the_existing_files_gives_no_votes_unless_it_has_them_all() {
-    const IN_PLACE: &str = "cd copy && for file in *; do dd if=$file of=../data/$file conv=notrunc status=none; done \
-        && for file in *.log; do truncate -r $file ../data/$file; done";
-    for has_voted_since in [false, true] {
-        let site = Site::with_a_note();
+    for (site, has_voted_since, loses_power) in [Site::new, Site::with_a_note]
+        .into_iter()
+        .flat_map(|site| [(site(), false, false), (site(), true, false), (site(), true, true)])
+    {
+        let site =
+            Site { options: Options { mark_lifetime: Duration::from_secs(3600), ..site.options.clone() }, ..site };
         let rig = site.witness(1);
         site.sh(BACK_UP);
+        rig.disk.set_volatile(loses_power);
         if has_voted_since {
             wish(&rig, 2);
         }
         kill(rig);
         site.sh(IN_PLACE);
         let contents = Store::inspect(&site.data, &owner(), &site.options, Arc::new(OsDisk)).unwrap();
-        assert_eq!(contents, if has_voted_since { Contents::OutOfDate } else { Contents::Own });
+        assert_eq!(contents, if has_voted_since { Contents::Copy } else { Contents::Own });
         assert_eq!([site.found(), site.found()], [((!has_voted_since).then_some(1), false); 2]);
     }
 }
 
 #[test]
+fn a_backup_of_a_stopped_node_gives_no_votes_after_a_run_or_a_move_though_there_is_no_note() {
+    for way in WAYS_BACK.into_iter().chain([IN_PLACE]) {
+        for is_moved in [false, true] {
+            let site = Site::new();
+            drop(site.run(1));
+            site.sh("cp -a data copy");
+            if is_moved {
+                site.mark_move().unwrap();
+            } else {
+                kill(site.run(2));
+                site.sh("rm data/0000000003-*");
+            }
+            site.sh(way);
+            assert_eq!([site.found(), site.found()], [(None, false); 2], "{way}");
+        }
+    }
+}
+
+#[test]
+fn a_backup_of_hard_links_gives_no_votes_though_there_is_no_note() {
+    for crashes_first in [false, true] {
+        let site = Site::new();
+        let rig = site.run(1);
+        if crashes_first {
+            rig.disk.set_volatile(true);
+            wish(&rig, 2);
+            kill(rig);
+        } else {
+            drop(rig);
+        }
+        site.sh("cp -al data copy");
+        let (writer, ..) = Store::open(&site.data, &owner(), Options::default(), Arc::new(OsDisk)).unwrap();
+        writer.append(Record::Votes(Votes { wished: Slot(3), ..Votes::default() }));
+        drop(writer);
+        site.sh(WAYS_BACK[0]);
+        assert_eq!(site.found(), (None, false), "{crashes_first}");
+    }
+}
+
+/// A backup can be read from a snapshot of the volume, which the node does not see.
+#[test]
+fn a_running_node_replaces_its_mark_though_nobody_opens_it() {
+    let site = Site { options: Options { mark_lifetime: Duration::ZERO, ..Options::default() }, ..Site::new() };
+    let file = || fs::metadata(site.data.join("synced")).map(|found| (found.ino(), found.created().ok())).unwrap();
+    let rig = site.run(1);
+    let first = file();
+    for slot in (2..5_000).take_while(|_| file() == first) {
+        std::thread::sleep(Duration::from_millis(20));
+        wish(&rig, slot);
+    }
+    assert_ne!(file(), first);
+}
+
+#[test]
+fn a_power_cut_after_a_backup_costs_no_votes_and_no_reported_vote_leaves_the_backup_its_own() {
+    for (changes, is_restored) in (0..14).flat_map(|changes| [(changes, false), (changes, true)]) {
+        let site = Site::new();
+        let rig = site.run(1);
+        site.sh(BACK_UP);
+        rig.disk.set_volatile(true);
+        rig.disk.cut_power_after(changes);
+        rig.writer.append(Record::Votes(Votes { wished: Slot(2), ..Votes::default() }));
+        rig.writer.sync(2);
+        let is_reported = rig.notice() == Notice::Synced(2);
+        rig.disk.cut_power(changes).unwrap();
+        drop(rig);
+        if is_restored {
+            site.sh(IN_PLACE);
+            assert!(!is_reported || site.found().0.is_none(), "{changes}");
+        } else {
+            assert!(site.found().0 >= Some(1 + u64::from(is_reported)), "{changes}");
+        }
+    }
+}
+
+#[test]
+fn after_a_backup_no_sync_is_reported_until_there_is_room_for_a_new_mark() {
+    let site = Site::new();
+    let rig = site.run(1);
+    // So that the journal needs no room.
+    site.sh(&format!("{BACK_UP} && truncate -s 4M data/0000000002-*"));
+    rig.disk.set_in_place(true);
+    rig.disk.set_full(true);
+    rig.writer.append(Record::Votes(Votes { wished: Slot(2), ..Votes::default() }));
+    rig.writer.sync(2);
+    assert!(matches!(rig.notice(), Notice::Stalled(_)));
+    rig.disk.set_full(false);
+    assert_eq!([rig.notice(), rig.notice()], [Notice::Resumed, Notice::Synced(2)]);
+}
+
+/// Such a mark says that it has room reserved, which `cp` frees.
+#[test]
+fn a_backup_that_release_0_6_0_wrote_is_known_by_its_reserve() {
+    for (way, keeps_votes) in [("true", true), (WAYS_BACK[3], false)] {
+        let site = Site::new();
+        drop(site.run(1));
+        let path = site.data.join("synced");
+        let mark = fs::read(&path).unwrap();
+        let mut rest = [&[0; 33][..], &mark[12 + 33..mark.len() - 5], &[1]].concat();
+        rest.extend(crc32fast::hash(&rest).to_le_bytes());
+        fs::write(&path, [&mark[..12], &rest].concat()).unwrap();
+        site.sh(&format!("fallocate --keep-size --length 128K data/synced && cp -a data copy && {way}"));
+        assert_eq!(site.votes().is_some(), keeps_votes);
+    }
+}
+
+#[test]
 fn a_copy_of_a_stopped_node_gives_no_votes_and_cannot_be_marked() {
-    for way in WAYS_BACK {
+    // The other ways leave the node its own files, with the same contents.
+    for way in &WAYS_BACK[..3] {
         let site = Site::new();
         drop(site.run(1));
         site.sh(&format!("cp -a data copy && {way}"));
@@ -466,12 +582,49 @@ fn a_note_that_could_not_be_written_is_written_later() {
     let rig = site.witness(2);
     site.sh("rmdir key.runs.tmp");
     for slot in (3..1000).take_while(|_| read_note() == before) {
-        std::thread::sleep(std::time::Duration::from_millis(20));
+        std::thread::sleep(Duration::from_millis(20));
         wish(&rig, slot);
     }
     kill(rig);
     site.sh(WAYS_BACK[0]);
     assert_eq!(site.found(), (None, false));
+}
+
+#[test]
+fn a_snapshot_from_an_earlier_slot_of_the_last_run_gives_no_votes() {
+    let site = Site::with_a_note();
+    let read_note = || fs::read(site.dir.path().join("key.runs")).unwrap();
+    let rig = site.witness(1);
+    site.sh(BACK_UP);
+    let first = read_note();
+    rig.writer.append(receipt(2));
+    wish(&rig, 2);
+    for _ in (0..5_000).take_while(|_| read_note() == first) {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    kill(rig);
+    // A mark of twelve bytes names no file, so it passes for the original as a snapshot's does.
+    site.sh(&format!("truncate -s 12 copy/synced && {}", WAYS_BACK[0]));
+    assert_eq!(site.found(), (None, false));
+}
+
+#[test]
+fn a_node_votes_and_stops_while_the_volume_of_its_note_hangs() {
+    let site = Site::with_a_note();
+    let options = Options { patience: Duration::from_millis(400), ..site.options.clone() };
+    let (writer, ..) = Store::open(&site.data, &owner(), options, Arc::new(OsDisk)).unwrap();
+    let (told, notices) = std::sync::mpsc::channel();
+    writer.on_notice(move |notice| _ = told.send(notice));
+    // A test that fails here must not wait for the store's threads.
+    let writer = std::mem::ManuallyDrop::new(writer);
+    // Opening it waits for a writer.
+    site.sh("mkfifo key.runs");
+    for slot in 1..4 {
+        writer.append(receipt(slot));
+        writer.sync(slot);
+        while notices.recv_timeout(Duration::from_secs(60)).expect("it gives no vote") != Notice::Synced(slot) {}
+    }
+    drop(std::mem::ManuallyDrop::into_inner(writer));
 }
 
 #[test]
@@ -590,14 +743,12 @@ fn a_node_that_is_stopped_on_a_full_disk_can_be_moved() {
     }
 }
 
-/// Expected to fail. A backup that is copied over the folder leaves the same traces.
 #[test]
-#[should_panic(expected = "its votes are lost")]
 fn a_crashed_node_whose_reserve_a_defragmenter_frees_keeps_its_votes() {
     let site = Site::new();
     kill(site.run(1));
     site.sh("truncate -r data/synced data/synced");
-    assert_eq!(site.found(), (Some(1), false), "its votes are lost");
+    assert_eq!(site.found(), (Some(1), false));
 }
 
 #[test]

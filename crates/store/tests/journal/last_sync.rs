@@ -17,7 +17,7 @@ use crate::{
     files, filled, initialised,
     model::{Model, Step, fragment},
     rig::{Rig, owner, small},
-    seeds, set_back, surviving,
+    seeds, set_back, set_mark_back, surviving,
 };
 
 /// A fragment of about this size, in a slot of its own.
@@ -52,7 +52,7 @@ impl Voted {
 
     /// Sets the mark back, and garbles the first or the last copy of the votes with up to `reach` bytes around them.
     fn damage(&mut self, first: bool, reach: usize) {
-        set_back(&self.dir.path().join("synced"), &self.stale_mark);
+        set_mark_back(self.dir.path(), &self.stale_mark);
         let find = |path: PathBuf| {
             let bytes = fs::read(&path).unwrap();
             let mut places = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(&self.wished.0.to_le_bytes()));
@@ -151,7 +151,7 @@ fn a_segments_first_sync_is_mended_too() {
     assert!(rig.sync(&model));
     rig.disk.cut_power(0).unwrap();
     drop(rig);
-    set_back(&dir.path().join("synced"), &mark);
+    set_mark_back(dir.path(), &mark);
     set_back(files(&dir, "log").last().unwrap(), &[0; BLOCK_BYTES]);
     assert_eq!(Rig::open(dir.path(), &small()).1.votes, model.votes);
 }
@@ -170,7 +170,7 @@ fn a_disk_with_no_room_to_mend_starts_without_its_votes() {
 /// A disk can fill between any two writes, and then has no room to mend.
 #[test]
 fn a_disk_that_fills_in_the_middle_of_a_sync_keeps_its_votes() {
-    for writes in 0..4 {
+    for writes in 0..5 {
         let (mut voted, rig) = Voted::new(&Options::default(), 1, 8);
         rig.disk.set_volatile(false);
         rig.disk.cut_power_after(writes);

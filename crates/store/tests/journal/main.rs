@@ -56,6 +56,11 @@ fn set_back(path: &Path, bytes: &[u8]) {
     fs::OpenOptions::new().write(true).open(path).unwrap().write_all(bytes).unwrap();
 }
 
+/// Gives `synced` its earlier address as a power cut does. The rest names the file, which the store may have replaced since.
+fn set_mark_back(dir: &Path, earlier: &[u8]) {
+    set_back(&dir.join("synced"), &earlier[..12]);
+}
+
 /// Closes the store with every finished segment indexed.
 fn close(dir: &TempDir, rig: Rig, options: &Options) {
     drop(rig);
@@ -135,12 +140,13 @@ fn survive_crashes(seed: u64, harm: Harm) {
             damaged = true;
         } else {
             // The mark waits in the page cache, so it is as a rule not being written, and is out of date.
-            let mark = dir.path().join("synced");
+            let (mark, disk) = (dir.path().join("synced"), rig.disk.clone());
+            disk.cut_power_after(0);
+            drop(rig);
             let stale_mark = fs::read(&mark).unwrap();
-            rig.disk.set_garbling(harm == Harm::GarbledBlocks);
-            rig.disk.cut_power(rng.random()).unwrap();
+            disk.set_garbling(harm == Harm::GarbledBlocks);
+            disk.cut_power(rng.random()).unwrap();
             if harm == Harm::GarbledBlocks {
-                drop(rig);
                 set_back(&mark, &stale_mark);
             }
         }
@@ -241,7 +247,7 @@ fn later_frames_expose_a_loss_when_the_mark_is_stale() {
         assert!(rig.sync(&model));
     }
     drop(rig);
-    set_back(&dir.path().join("synced"), &mark);
+    set_mark_back(dir.path(), &mark);
     let last = files(&dir, "log").pop().unwrap();
     let mut bytes = fs::read(&last).unwrap();
     bytes[2000] ^= 1;
@@ -255,7 +261,7 @@ fn votes_after_damage_to_the_last_sync(harm: impl Fn(&mut [u8])) -> Option<Votes
     let (mark, last) = (fs::read(dir.path().join("synced")).unwrap(), files(&dir, "log").pop().unwrap());
     rig.writer.append(Record::Votes(Votes { sealed: Slot(5), ..Votes::default() }));
     drop(rig);
-    set_back(&dir.path().join("synced"), &mark);
+    set_mark_back(dir.path(), &mark);
     let mut bytes = fs::read(&last).unwrap();
     harm(&mut bytes[tidewater_store::BLOCK_BYTES..]);
     fs::write(last, bytes).unwrap();
@@ -305,7 +311,7 @@ fn no_lost_block_hides_a_sync_that_was_reported() {
         assert_eq!(rig.notice(), Notice::Synced(1));
         rig.disk.cut_power_after(0);
         drop(rig);
-        set_back(&dir.path().join("synced"), &mark);
+        set_mark_back(dir.path(), &mark);
         let mut bytes = fs::read(&last).unwrap();
         bytes.chunks_mut(tidewater_store::BLOCK_BYTES).nth(block).into_iter().for_each(|lost| lost.fill(0));
         fs::write(last, bytes).unwrap();

@@ -179,22 +179,43 @@ fn a_folder_shows_the_receipt_of_the_last_sync_before_a_kill() {
     assert_eq!(holdings(&dir, &owner()).1, [tail.id()]);
 }
 
+/// The power cut sets `synced` back by that sync alone, or by more.
+#[test]
+fn a_folder_shows_the_receipt_of_the_last_sync_before_a_power_cut_though_every_sync_fails() {
+    for earlier_syncs in [0, 2] {
+        let (dir, rig, mut model) = unsettled();
+        rig.close();
+        let (rig, _) = Rig::open(dir.path(), &Options { mark_lifetime: Duration::from_secs(3600), ..uncached() });
+        for _ in 0..=earlier_syncs {
+            rig.apply(&mut model, Step::Record(Record::Votes(Default::default())));
+            assert!(rig.sync(&model));
+        }
+        let pause = rig.log.pause_writes();
+        let tail = witness_one_more(&rig, &mut model);
+        drop(pause);
+        assert!(rig.sync(&model));
+        rig.disk.cut_power_after(0);
+        drop(rig);
+        assert_eq!(holdings(&dir, &owner()).1, [tail.id()], "{earlier_syncs}");
+    }
+}
+
 /// A power cut could take it back, and the gateway's seal would then deny it. So it would if a torn frame lies before it.
 #[test]
 fn a_folder_shows_a_receipt_that_may_be_unsynced_only_after_a_sync_and_if_a_start_would_take_it() {
     for is_torn in [false, true] {
         let (dir, rig, mut model) = unsettled();
         assert!(rig.sync(&model));
-        let mark = fs::read(dir.path().join("synced")).unwrap();
+        // The sync fails, so the receipt is only written when the node is killed.
+        rig.disk.set_volatile(false);
         let pause = rig.log.pause_writes();
+        rig.disk.set_failing_syncs(true);
         let tail = witness_one_more(&rig, &mut model);
         drop(pause);
+        rig.writer.sync(u64::MAX);
+        rig.await_notice(|notice| matches!(notice, tidewater_store::Notice::Stalled(_)));
+        rig.disk.cut_power_after(0);
         drop(rig);
-        // As a kill leaves it between the write and the sync, and a power cut after the sync.
-        let (record, path) = (encode(&Record::Witnessed(tail.id())), files(&dir, "log").into_iter().max().unwrap());
-        let at = fs::read(&path).unwrap().windows(record.len()).position(|bytes| bytes == record).unwrap();
-        fs::OpenOptions::new().write(true).open(path).unwrap().set_len((at + record.len()) as u64).unwrap();
-        fs::write(dir.path().join("synced"), mark).unwrap();
         if is_torn {
             harm(&dir, &tail, 100);
         }

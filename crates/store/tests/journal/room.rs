@@ -93,7 +93,7 @@ fn a_start_needs_no_room_whatever_it_has_to_mend() {
         (|mark, _| fs::remove_file(mark).unwrap(), true),
         (|mark, _| fs::write(mark, [1; 12]).unwrap(), true),
         // An old mark, as after a power cut.
-        (|mark, _| crate::set_back(mark, &fs::read(mark.with_extension("old")).unwrap()), false),
+        (|mark, _| crate::set_mark_back(mark.parent().unwrap(), &fs::read(mark.with_extension("old")).unwrap()), false),
     ];
     for (switch, (harm, loses_votes)) in
         [FaultDisk::set_full, FaultDisk::set_over_quota].into_iter().flat_map(|switch| harms.map(|harm| (switch, harm)))
