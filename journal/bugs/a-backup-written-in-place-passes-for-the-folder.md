@@ -18,6 +18,7 @@ That also exposes a snapshot of the data volume from the latest run.
 | Sync the note with each vote | It doubles the syncs that users wait for. |
 
 **What is left.** Such a restore still passes if the notes cannot be written or are restored too. It can also pass after a power cut, if the backup is younger than what the kernel had written out of the note, as a rule 30 s.
+[A second fix](../replacing-the-mark.md) has replaced this one.
 
 **Cost.** One write of about 80 bytes to the page cache in each sync, on the saving path.
 

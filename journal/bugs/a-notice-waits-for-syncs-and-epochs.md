@@ -32,6 +32,7 @@ What is left is one reading of the board and one call to the ledger's leader. Th
 **What a reader of files cannot know.** A receipt that is written and not synced may be denied by a later seal. The first fix counted a receipt only if a later frame showed its sync, and so missed the very last one before a kill.
 The tester `b1`, a model, lost an entry that way, with a disk that came back read-only. The file `synced` shows that sync too, since it is written before the receipt leaves. After a power cut it may lag, and the reader then syncs the
 segment itself, once all that is sure has gone out. So the last receipt is late only after a power cut on a disk whose syncs then fail or take seconds. Signing it unsynced could cost an honest gateway its stake.
+[That has since been fixed too](last-receipt-after-a-power-cut.md).
 
 **Cost.** Each start reads the board once more, and twice a second while there are cut files. A start that fails on its disk takes up to 4 s longer to exit. Such a node's notice holds the sign-off
 until its folder is copied to a sound disk, or operators give it up.

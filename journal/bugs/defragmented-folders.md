@@ -8,7 +8,8 @@
 
 **Fix.** The store looks at each sync, once a second when idle, and at its stop. If the reserve has gone, it reserves again and syncs the mark.
 
-**Left.** A defragmenter that runs while a crashed gateway is down, or in the second before the crash, leaves what `cp -a backup/. data/` leaves. The gateway takes the safe side, and [`vouch` undoes that](moved-from-a-full-disk.md). No case shows this.
+**Second fix.** A defragmenter that ran while the gateway was down still cost it its votes. [Replacing the file](../replacing-the-mark.md) has made the reserve and this look needless.
+The test is `a_crashed_node_whose_reserve_a_defragmenter_frees_keeps_its_votes`.
 
 **Cost.** One `statx` for each sync. It was not measured.
 

@@ -13,7 +13,7 @@ def each(chain, work):
     [thread.join() for thread in [background(work, node) for node in chain.gateways]]
 
 
-def restore_after_a_final_entry(chain, back_up, restore, linger=0):
+def restore_after_a_final_entry(chain, back_up, restore, linger=0, age=10, may_wait=True):
     gateways, first = chain.gateways, chain.gateways[0]
     until(lambda: type(chain.send(first, wait="settled", seconds=30)) is int, 60) or give_up("nothing settles")
     for node in chain.ledger:
@@ -22,7 +22,7 @@ def restore_after_a_final_entry(chain, back_up, restore, linger=0):
     [node.process.send_signal(signal.SIGSTOP) for node in gateways]
     each(chain, back_up)
     [node.process.send_signal(signal.SIGCONT) for node in gateways]
-    time.sleep(10)
+    time.sleep(age)
     transaction = chain.sign(first)
     promise = submit(first, transaction).get("result") or give_up("nothing was saved")
     "result" in submit(first, transaction, "final") or give_up("nothing became final")
@@ -36,7 +36,7 @@ def restore_after_a_final_entry(chain, back_up, restore, linger=0):
         node.start()
     if not until(lambda: type(chain.send(first, seconds=2)) is int, 30):
         status = first.status() or give_up("the gateway does not start")
-        finish(type(status["remedy"]) is dict, f"the chain waits for {status['waiting_for']}")
+        finish(may_wait and type(status["remedy"]) is dict, f"the chain waits for {status['waiting_for']}")
     say("the chain goes on;", sum("is a copy" in node.log() for node in gateways), "gateways have noticed a copy")
     call = {"index": promise["index"], "level": "settled", "timeout_ms": 40000}
     settled = first.call("tw_promise", call, 45).get("result") or give_up("nothing settled at the promised index")
