@@ -54,7 +54,7 @@ pub enum Rejection {
     Forgotten,
     #[error("the ledger has that already, or has no use for it")]
     NothingNew,
-    #[error("only the gateway's owner can order that; see `tidewater owner draft`")]
+    #[error("only the gateway's owner can order that; see `tidewater owner draft --help`")]
     NeedsOwner,
     #[error("withdrawal {0} has been paid already")]
     AlreadyPaid(u64),

@@ -33,7 +33,7 @@ impl Vote {
         let now = Vote::new(current, ordered, self.to.clone());
         let why = match self.calls_off {
             Some(_) => "the order that this vote would call off is in the schedule already, or has been replaced",
-            None => "other terms have been ordered since this vote was made; see `tidewater rules show`",
+            None => "other terms have been ordered since this vote was made; see `tidewater rules show --genesis FILE`",
         };
         valid(now == *self || now.from == now.to, why)
     }

@@ -16,10 +16,10 @@ const CHANNEL: u8 = 0x3f;
 enum Note {
     /// Gateway to gateways: those that it does not hear.
     Misses(Vec<GatewayId>),
-    /// Anyone to a gateway: try this one's published address as a new caller.
+    /// Anyone to a gateway: try this gateway's or replica's published address as a new caller.
     Call(PublicKey),
     /// The answer to a repeat of that, once it has tried.
-    Called { gateway: PublicKey, has_answered: bool },
+    Called { node: PublicKey, has_answered: bool },
 }
 
 impl Note {
@@ -40,7 +40,7 @@ pub fn is_note(bytes: &[u8]) -> bool {
 pub fn hear(shared: &Shared, from: PublicKey, bytes: &[u8]) {
     match Note::decode(bytes).filter(|_| shared.gateway) {
         Some(Note::Misses(missed)) => hearing::hear(shared, from, missed),
-        Some(Note::Call(gateway)) => calling::hear(shared, from, gateway),
+        Some(Note::Call(node)) => calling::hear(shared, from, node),
         Some(Note::Called { .. }) | None => shared.metrics.dropped("malformed"),
     }
 }

@@ -36,7 +36,7 @@ impl UnreadyReason {
             }
             UnreadyReason::Unregistered => "no published epoch has this gateway's key",
             UnreadyReason::Unscheduled => {
-                "no running or coming epoch has this gateway; `tidewater status` gives its standing"
+                "no running or coming epoch has this gateway; `tidewater status --node URL` gives its standing"
             }
             UnreadyReason::AwaitsSlashings => "it has yet to hear from the ledger which gateways are slashed",
             UnreadyReason::Starting => "it is starting, and has yet to hear from enough gateways",

@@ -57,6 +57,11 @@ impl Fees {
         (u128::from(bytes) * u128::from(price)).div_ceil(MIB).try_into().unwrap_or(u64::MAX)
     }
 
+    /// What a gateway's key should hold for its fees. It is small, since a thief with that key can take it.
+    pub fn usual_balance(stake: u64) -> u64 {
+        stake / 10
+    }
+
     /// The most bytes whose [cost](Fees::cost) is within `amount`.
     pub fn bytes_for(amount: u64, price: u64) -> u64 {
         (u128::from(amount) * MIB / u128::from(price)).try_into().unwrap_or(u64::MAX)

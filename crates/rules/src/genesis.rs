@@ -82,9 +82,9 @@ impl Genesis {
         }
     }
 
-    /// What a founding gateway gets for its fees. It is small, since a thief with the node's key can take it.
+    /// What a founding gateway gets for its fees.
     pub fn founders_balance(&self) -> u64 {
-        self.stake / 10
+        Fees::usual_balance(self.stake)
     }
 
     /// Gives it the default fees, and each of its gateways `balance` to pay them from, unless that has one.

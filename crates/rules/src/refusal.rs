@@ -29,7 +29,7 @@ pub enum Refusal {
     BacklogFull,
     #[error("the published schedule has run out")]
     ScheduleEnded,
-    #[error("the gateway is starting, stopping, behind or cut off; try another")]
+    #[error("the gateway is not ready, as when it restarts, lags or lacks peers or its admission service; try another")]
     Unavailable,
     #[error("this node is not a gateway")]
     NotAGateway,

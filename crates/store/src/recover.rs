@@ -262,8 +262,8 @@ impl Recovery<'_> {
                 if votes.is_some() {
                     tracing::warn!(
                         dir = %folder.dir.display(),
-                        "the folder is a copy, so it keeps its log but not its votes; to keep those, run `tidewater move` \
-                         on the original and copy it again"
+                        "the folder is a copy, so it keeps its log but not its votes; to keep those, run \
+                         `tidewater move --config FILE` on the original and copy it again"
                     );
                 }
                 folder.mark_unknown_votes()?;

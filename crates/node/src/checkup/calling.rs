@@ -1,4 +1,4 @@
-//! Trying gateways' addresses as a new caller.
+//! Trying gateways' and replicas' addresses as a new caller.
 //!
 //! A call from a node's own machine passes no firewall further out, and some NATs do not turn it back. So the doctor also asks other
 //! gateways to call. They do so from a new port, since the node's own traffic has opened the way for their usual one.
@@ -13,9 +13,10 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_client::keys;
+use tidewater_ledger_client::Client;
 use tidewater_names::Names;
 use tidewater_net::{Class, Network, UdpSocket};
-use tidewater_rules::{ChainId, Member, PublicKey, SecretKey};
+use tidewater_rules::{ChainId, Genesis, Member, PublicKey, SecretKey};
 use tokio::{
     sync::Notify,
     task::JoinSet,
@@ -48,8 +49,8 @@ impl Caller {
         let (socket, heard) = (Arc::new(UdpSocket::bind((from, 0).into())?), outcomes.clone());
         let network = Network::start(tidewater_net::Config::new(key, chain), socket, move |messages| {
             for (from, bytes) in messages {
-                if let Some(Note::Called { gateway, has_answered }) = Note::decode(&bytes) {
-                    heard.lock().entry((from, gateway)).and_modify(|outcome| *outcome = Some(has_answered));
+                if let Some(Note::Called { node, has_answered }) = Note::decode(&bytes) {
+                    heard.lock().entry((from, node)).and_modify(|outcome| *outcome = Some(has_answered));
                 }
             }
         })?;
@@ -69,15 +70,15 @@ impl Caller {
         matches!(timeout(patience, shake_hands).await, Ok(Ok(())))
     }
 
-    /// Whether `helper` reaches `gateway` as a new caller, if it says in time.
-    pub async fn ask_to_call(&self, helper: &Member, gateway: PublicKey, patience: Duration) -> Option<bool> {
-        self.outcomes.lock().insert((helper.key, gateway), None);
+    /// Whether `helper` reaches `node`, a gateway or a replica, as a new caller, if it says in time.
+    pub async fn ask_to_call(&self, helper: &Member, node: PublicKey, patience: Duration) -> Option<bool> {
+        self.outcomes.lock().insert((helper.key, node), None);
         let ask = async {
             self.reaches(helper, patience).await.then_some(())?;
             loop {
-                self.network.send(&[helper.key], Class::Gossip, Note::Call(gateway).encode());
+                self.network.send(&[helper.key], Class::Gossip, Note::Call(node).encode());
                 sleep(ASK_EVERY).await;
-                if let Some(has_answered) = self.outcomes.lock()[&(helper.key, gateway)] {
+                if let Some(has_answered) = self.outcomes.lock()[&(helper.key, node)] {
                     return Some(has_answered);
                 }
             }
@@ -86,7 +87,7 @@ impl Caller {
     }
 }
 
-/// The calls that a gateway makes for others. It calls only gateways of its schedule, at their published addresses.
+/// The calls that a gateway makes for others. It calls only gateways of its schedule and the replicas, at their published addresses.
 #[derive(Default)]
 pub struct Calls {
     wanted: Mutex<BTreeSet<PublicKey>>,
@@ -95,13 +96,36 @@ pub struct Calls {
     asked: Notify,
 }
 
-pub(super) fn hear(shared: &Shared, from: PublicKey, gateway: PublicKey) {
-    let made = shared.calls.made.lock().get(&gateway).copied();
+pub(super) fn hear(shared: &Shared, from: PublicKey, node: PublicKey) {
+    let made = shared.calls.made.lock().get(&node).copied();
+    let is_replica = || shared.schedule().genesis().ledger.iter().any(|replica| replica.key == node);
     if let Some((has_answered, _)) = made.filter(|(_, until)| shared.clocks.micros() < *until) {
-        shared.network().send(&[from], Class::Gossip, Note::Called { gateway, has_answered }.encode());
-    } else if shared.peers.is_gateway(&gateway) && shared.calls.wanted.lock().insert(gateway) {
+        shared.network().send(&[from], Class::Gossip, Note::Called { node, has_answered }.encode());
+    } else if (shared.peers.is_gateway(&node) || is_replica()) && shared.calls.wanted.lock().insert(node) {
         shared.calls.asked.notify_one();
     }
+}
+
+/// Whether a replica gives its status to a new client.
+async fn reaches_replica(genesis: &Genesis, place: usize) -> bool {
+    let client = Client::new(genesis.clone());
+    let ask = async {
+        while client.status(place).await.is_err() {
+            sleep(ASK_EVERY).await;
+        }
+    };
+    timeout(PATIENCE, ask).await.is_ok()
+}
+
+async fn call(shared: Arc<Shared>, caller: Arc<Caller>, node: PublicKey) {
+    let schedule = shared.schedule();
+    let place = schedule.genesis().ledger.iter().position(|replica| replica.key == node);
+    let has_answered = match (place, schedule.id_of(&node).and_then(|id| schedule.member(id))) {
+        (Some(place), _) => reaches_replica(schedule.genesis(), place).await,
+        (None, Some(gateway)) => caller.reaches(gateway, PATIENCE).await,
+        (None, None) => return,
+    };
+    shared.calls.made.lock().insert(node, (has_answered, shared.clocks.micros() + STANDS_MICROS));
 }
 
 pub async fn call_for_others(shared: Arc<Shared>, from: IpAddr) {
@@ -109,23 +133,11 @@ pub async fn call_for_others(shared: Arc<Shared>, from: IpAddr) {
     let (calls, key) = (&shared.calls, keys::generate());
     loop {
         calls.asked.notified().await;
-        let (wanted, schedule) = (calls.wanted.lock().clone(), shared.schedule());
+        let wanted = calls.wanted.lock().clone();
         calls.made.lock().retain(|_, (_, until)| shared.clocks.micros() < *until);
         // Without a socket it cannot tell, and says nothing.
-        if let Ok(caller) = Caller::open(&key, *schedule.chain(), from).map(Arc::new) {
-            let members = wanted.iter().filter_map(|key| schedule.member(schedule.id_of(key)?)).cloned();
-            let call = |gateway: Member| {
-                let (caller, shared) = (caller.clone(), shared.clone());
-                async move {
-                    let has_answered = caller.reaches(&gateway, PATIENCE).await;
-                    shared
-                        .calls
-                        .made
-                        .lock()
-                        .insert(gateway.key, (has_answered, shared.clocks.micros() + STANDS_MICROS));
-                }
-            };
-            JoinSet::from_iter(members.map(call)).join_all().await;
+        if let Ok(caller) = Caller::open(&key, *shared.schedule().chain(), from).map(Arc::new) {
+            JoinSet::from_iter(wanted.iter().map(|node| call(shared.clone(), caller.clone(), *node))).join_all().await;
         }
         calls.wanted.lock().retain(|key| !wanted.contains(key));
         sleep(ASK_EVERY).await;

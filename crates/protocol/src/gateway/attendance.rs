@@ -55,7 +55,7 @@ pub enum Condition {
     Up,
     /// It stutters or its line is thin, so it would rather not lead.
     Declining,
-    /// It is heard, but it is starting, stopping, behind or past its schedule, or its disk is stuck, or it is convicted.
+    /// It is heard, but it is starting, stopping, behind or short of this gateway's schedule, or its disk is stuck, or it is convicted.
     Unfit,
     /// It is heard, but it has no record of the slot that the chain waits for.
     LostDisk,
@@ -133,11 +133,13 @@ impl Gateway {
             let has_lost_disk = needed_for.is_some_and(|slot| self.peers.has_record(ctx, id, slot) == Some(false));
             return if has_lost_disk { Condition::LostDisk } else { Condition::Unfit };
         }
+        // At the schedule's end no gateway can take a duty, so a peer's word for that shows no fault of its own.
+        let is_unfit = |fit_from: Slot| fit_from > chain.running() && !self.is_past_schedule(ctx, chain);
         match self.peers.last_heard(id) {
             _ if self.last_sign(id).is_some_and(|at| ctx.since(at) > ALIVE_FOR) => Condition::Down,
             None => Condition::Unheard,
             Some((_, said)) if needed_for.is_some_and(|slot| said.covers_from > slot) => Condition::LostDisk,
-            Some((_, said)) if said.fit_from > chain.running() || evidence.is_convicted(id) => Condition::Unfit,
+            Some((_, said)) if is_unfit(said.fit_from) || evidence.is_convicted(id) => Condition::Unfit,
             // One that hears nobody does not know that it is behind.
             Some((at, said)) if recency.is_behind(said.held, at) => Condition::Unfit,
             Some((_, said)) if said.declines => Condition::Declining,

@@ -22,7 +22,7 @@ impl Tasks<'_> {
         if !std::mem::replace(&mut told.is_retired, is_retired) && is_retired {
             tracing::error!(
                 version,
-                "this program orders nothing under the chain's rules; `tidewater doctor` says what to do"
+                "this program orders nothing under the chain's rules; `tidewater doctor --config FILE` says what to do"
             );
         }
         if std::mem::replace(&mut told.lacked, lacked) != lacked

@@ -44,7 +44,8 @@ impl Tasks<'_> {
         match (std::mem::replace(&mut self.shared.status.lock().is_late, is_late), is_late) {
             (false, true) => tracing::warn!(
                 behind_s = behind_ms / 1_000,
-                "settlement is far behind this node's final log; `tidewater doctor` says where it is held up"
+                "settlement is far behind this node's final log; `tidewater doctor --config FILE` \
+                 says where it is held up"
             ),
             (true, false) => tracing::info!("settlement has caught up"),
             _ => {}

@@ -13,7 +13,7 @@ use tidewater_inbox::{Action, Gateway, OrderId, Outcome, Query, Rejection, Reque
 use tidewater_ledger_client::{Client, Error as LedgerError};
 use tidewater_node::{Config, FirstBoot};
 use tidewater_rules::{
-    LATEST_RULES, PROVIDER_RULES, PublicKey, SecretKey,
+    Fees, LATEST_RULES, PROVIDER_RULES, PublicKey, SecretKey,
     naming::{check_label, check_zone, zone_among, zone_and_provider},
 };
 
@@ -100,7 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
         && let Ok(Some((_, page))) = ledger.query(Query::account(folder.key.public())).await
         && page.accounts.iter().all(|account| account.balance == 0)
     {
-        let (genesis, to, amount) = (shell_word(&args.genesis), folder.key.public(), terms.stake / 10);
+        let (genesis, to, amount) = (shell_word(&args.genesis), folder.key.public(), Fees::usual_balance(terms.stake));
         let payer = args.key.as_deref().map_or("FUNDED_KEY_FILE".into(), shell_word);
         say!("Until you give its key money for fees, it has only its free allowance:");
         say!("  tidewater transfer --genesis {genesis} --key {payer} --to {to} --amount {amount}");
@@ -175,21 +175,25 @@ async fn check_entry(args: &Args, ledger: &Client, Gateway { member, standing, .
     );
     ensure!(
         zone.eq_ignore_ascii_case(&args.zone),
-        "{name} is registered with --zone {zone}; `tidewater gateway name-provider` changes the provider"
+        "{name} is registered with --zone {zone}; `tidewater gateway name-provider --config FILE --provider NAME` \
+         changes the provider"
     );
     ensure!(
         member.address == args.address && member.api == args.api(),
-        "{name} is registered with --address {} --api {}; `tidewater gateway update` changes those",
+        "{name} is registered with --address {} --api {}; \
+         `tidewater gateway update --config FILE --address HOST:PORT --api URL` changes those",
         member.address,
         member.api
     );
     match (ledger.ownership(member.id).await?.1.owner, args.owner.required()?) {
         (None, None) => {
-            say!("It has no owner, so {UNOWNED_RISK}: see `tidewater gateway name-owner`.")
+            say!("It has no owner, so {UNOWNED_RISK}: see `tidewater gateway name-owner --config FILE --owner OWNER`.")
         }
         (owner, Some(OwnerKey(wanted))) if owner != Some(wanted) => {
             bail!(
-                "{name} is registered, but not with that owner; see `tidewater owner show` and `tidewater gateway name-owner`"
+                "{name} is registered, but not with that owner; see \
+                 `tidewater owner show --genesis FILE --gateway NAME` and \
+                 `tidewater gateway name-owner --config FILE --owner OWNER`"
             )
         }
         _ => {}

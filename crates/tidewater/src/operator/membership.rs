@@ -189,9 +189,11 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             say!("Accepted. Gateways use the new address from the next block, and others from the next epoch.");
             return moving::until_listed(&ledger, key.public(), &address, &api).await;
         }
-        NameOwner { owner: Some(OwnerKey(owner)), .. } => {
-            (Action::NameOwner(Some(owner)), "`tidewater owner show` says from which block it owns the gateway.")
-        }
+        NameOwner { owner: Some(OwnerKey(owner)), .. } => (
+            Action::NameOwner(Some(owner)),
+            "`tidewater owner show --genesis FILE --gateway NAME` \
+                says from which block it owns the gateway.",
+        ),
         NameOwner { .. } => (Action::NameOwner(None), "No owner is named."),
         NameProvider { provider, .. } => {
             (Action::NameProvider(provider), "It counts from one of the next epochs to be published.")
@@ -203,7 +205,8 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
         ),
         Withdraw(_) => (
             Action::Withdraw,
-            "The stake is back in the key's balance, less any fees that it owed. `tidewater transfer` pays that balance out.",
+            "The stake is back in the key's balance, less any fees that it owed. \
+             `tidewater transfer --genesis FILE --key FILE --to KEY --amount AMOUNT` pays that balance out.",
         ),
         Show(_) => {
             let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();

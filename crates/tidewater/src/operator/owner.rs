@@ -129,7 +129,7 @@ async fn draft(target: &Target, out: &Path, days: u64, order: Order) -> Result<(
     let owner = match ownership {
         Ownership { owner: Some(owner), .. } => owner,
         Ownership { next_owner: Some(next), .. } => bail!("{name} has no owner until block {}", next.height),
-        _ => bail!("{name} has no owner; `tidewater gateway name-owner` names one"),
+        _ => bail!("{name} has no owner; `tidewater gateway name-owner --config FILE --owner OWNER` names one"),
     };
     let status = ledger.latest_adoption().await?;
     let action = match order {
@@ -183,12 +183,17 @@ async fn submit(OrderPath { genesis, file: path }: &OrderPath) -> Result<()> {
     let signature = signature.with_context(|| format!("the order is not signed yet; its owner has to run {sign}"))?;
     ensure!(order.check(&genesis.chain(), &signature).is_ok(), "the order has been changed since it was signed");
     let next = match order.action {
-        OwnerAction::Leave => "Keep the node running until `tidewater owner show` says until when it is locked.",
+        OwnerAction::Leave => {
+            "Keep the node running until `tidewater owner show --genesis FILE --gateway NAME` \
+            says until when it is locked."
+        }
         OwnerAction::ReplaceKey { .. } => {
-            "Run both nodes until `tidewater owner show` says until when the old key is locked."
+            "Run both nodes until `tidewater owner show --genesis FILE --gateway NAME` \
+             says until when the old key is locked."
         }
         OwnerAction::Withdraw { .. } => {
-            "The next block shows it. The money for fees stays on the node's key, until `tidewater transfer` pays it out."
+            "The next block shows it. The money for fees stays on the node's key, until \
+             `tidewater transfer --genesis FILE --key FILE --to KEY --amount AMOUNT` pays it out."
         }
         _ => "The next block shows it.",
     };
@@ -200,7 +205,7 @@ async fn submit(OrderPath { genesis, file: path }: &OrderPath) -> Result<()> {
         Ok(_) => say!("Accepted. {next}"),
         Err(Error::Rejected(Rejection::Forgotten)) => bail!(
             "the gateway has had later orders, so the ledger cannot tell whether this one was carried out. \
-             It can no longer run. `tidewater owner show` says how the gateway stands."
+             It can no longer run. `tidewater owner show --genesis FILE --gateway NAME` says how the gateway stands."
         ),
         Err(refused @ Error::Rejected(_)) => return Err(refused.into()),
         Err(unknown) => return Err(anyhow!("{unknown}\nThe order may have been carried out. Submit it again.")),

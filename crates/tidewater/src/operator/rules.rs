@@ -176,7 +176,11 @@ async fn cast(
         vote.require_open(&status.terms, status.ordered.as_ref()).context("the vote is not sent again")?;
         retry.place(&ledger, &key, bare, &[], repeat).await?;
     }
-    say!("Voted for {}. It takes {} such votes; `tidewater rules show` counts them.", words(&vote.to), status.quorum);
+    say!(
+        "Voted for {}. It takes {} such votes; `tidewater rules show --genesis FILE` counts them.",
+        words(&vote.to),
+        status.quorum
+    );
     Ok(())
 }
 

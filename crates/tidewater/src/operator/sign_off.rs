@@ -43,7 +43,7 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
     ensure!(
         !super::check::cached_schedule(&config)?.is_retired(slot),
         "slot {slot} has rules that this program no longer runs, so nothing was ordered. \
-         Adopt newer ones first, and sign off the slot that `tidewater status` then names"
+         Adopt newer ones first, and sign off the slot that `tidewater status --node URL` then names"
     );
     let rpc = Rpc::new(&config.api.local_url())?;
     let status = rpc.status().await?;

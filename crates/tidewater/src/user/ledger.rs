@@ -16,7 +16,9 @@ pub fn describe(fate: Fate) -> String {
     match fate {
         Fate::Pending => "pending: its position has not settled yet".into(),
         Fate::Settled => "settled: the promise was kept".into(),
-        Fate::Lost => "lost: no stake is open to a claim; `tidewater claim` reports the promise".into(),
+        Fate::Lost => "lost: no stake is open to a claim; `tidewater claim --node URL --genesis FILE PROMISE_FILE` \
+            reports the promise"
+            .into(),
         Fate::Claimable { gateway, closes_height } => {
             format!("claimable: it lost, and gateway {gateway}'s stake is open until {}", block(closes_height))
         }

@@ -47,11 +47,13 @@ impl Lookup {
             Finding::Pending => bail!("transaction {id} is pending, and not saved yet: {stages}"),
             Finding::NeverOrdered => {
                 bail!(
-                    "the node says that transaction {id} expired without being ordered; `tidewater outcome` checks that"
+                    "the node says that transaction {id} expired without being ordered; \
+                     `tidewater outcome {id} --expiry SLOT --node URL --genesis FILE` checks that"
                 )
             }
             Finding::Unknown { why } => bail!(
-                "the node cannot tell whether transaction {id} was ordered: {}; `tidewater outcome` settles it",
+                "the node cannot tell whether transaction {id} was ordered: {}; \
+                 `tidewater outcome {id} --expiry SLOT --node URL --genesis FILE` settles it",
                 why.replace(char::is_control, " ")
             ),
         }
@@ -64,7 +66,10 @@ impl Lookup {
         let (block, fate) = client.fate_as_of(&read.evidence).await?;
         warn_if_stale(client, &block);
         if !matches!(fate, Fate::Pending | Fate::Settled) {
-            remark!("note: the transaction may have been ordered again; `tidewater outcome` tells");
+            remark!(
+                "note: the transaction may have been ordered again; \
+                `tidewater outcome ID --expiry SLOT --node URL --genesis FILE` tells"
+            );
         }
         self.output.print(&fate, || describe(fate))
     }

@@ -82,7 +82,11 @@ impl Send {
             None => (None, doubt(&format!("interrupted: transaction {id} may or may not be ordered"))),
         };
         if let Some(broken) = broken {
-            remark!("warning: the promise of index {} was broken; it is printed for `tidewater claim`", broken.index);
+            remark!(
+                "warning: the promise of index {} was broken; it is printed for \
+                `tidewater claim --node URL --genesis FILE PROMISE_FILE`",
+                broken.index
+            );
             show(*broken).await.ok();
         }
         Err(failure)

@@ -162,6 +162,7 @@ async fn the_doctor_tells_an_outer_firewall_from_a_nat_that_turns_no_call_back()
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
     ready(&bench.node("gateway-0").api).await;
     diagnosed(&file, &[], "inbound", "6 of 6 other gateways reach it").await;
+    diagnosed(&bench.node("ledger-0").config, &[], "inbound", "8 of 8 other gateways reach it").await;
     is_firewall.store(true, Relaxed);
     diagnosed(&file, &["inbound"], "inbound", "0 of 6 other gateways reach it").await;
 }

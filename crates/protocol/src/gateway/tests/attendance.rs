@@ -99,3 +99,20 @@ fn members_of_a_coming_set_do_not_make_up_the_running_sets_quorum() {
         assert_eq!((rig.gateway.hears_quorum, status.gateways_alive), (hears_quorum, members_up as usize));
     }
 }
+
+#[test]
+fn peers_that_can_take_no_duty_are_unfit_unless_the_schedule_has_ended() {
+    for (has_ended, condition) in [(false, Condition::Unfit), (true, Condition::Up)] {
+        let mut rig = Rig::voting();
+        let schedule = &rig.base.ctx.schedule;
+        if has_ended {
+            rig.base.ctx.unix_ms = schedule.genesis().slot_start_ms(schedule.end_slot());
+        }
+        let unix_ms = rig.base.ctx.unix_ms;
+        let said = Presence { fit_from: Slot::MAX, unix_ms, chain_ms: unix_ms, ..Presence::default() };
+        stand_still(&mut rig, 1, |_| Some(said));
+        rig.gateway.poll(&mut rig.base);
+        let peers = stand_still(&mut rig, 1, |_| Some(said)).attendance.peers;
+        assert_eq!(Vec::from_iter(peers.iter().map(|peer| peer.condition)), [condition; 7]);
+    }
+}

@@ -35,7 +35,7 @@ pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&Status>) -> Fin
     let is_own = status.key == patient.key;
     let whose = if is_own { String::new() } else { format!(", says {}", status.name) };
     let Some(what) = &status.waiting_for else {
-        // Past its schedule no gateway counts as fit, so the margin says nothing of who is up.
+        // Past its schedule no gateway says whether it is fit, so the margin is unknown.
         if !status.ready && status.slot >= status.schedule_end.saturating_sub(1) {
             let found = format!("its schedule has ended, so it waits for the ledger to publish more{whose}");
             return Check::Chain.wrong(found, LEDGER_STEP);
@@ -80,7 +80,8 @@ fn judge_margin(state: &str, margin: Option<Margin>, whose: &str, names: &dyn Fn
         found += &format!("; whether these hear the others is unknown: {}", names(&unchecked));
     }
     let sure = spare.saturating_sub(unchecked.len() as i64);
-    let step = "Stop no gateway that is up. `tidewater status --node GATEWAY_URL` shows which are not: have their operators mend them.";
+    let step = "Stop no gateway that is up. `tidewater status --node GATEWAY_URL` shows which are not: \
+        have their operators mend them.";
     match up.cmp(&quorum) {
         Ordering::Less => Check::Chain.wrong(found, step),
         Ordering::Equal => Check::Chain.note(found).then(step),
@@ -88,9 +89,10 @@ fn judge_margin(state: &str, margin: Option<Margin>, whose: &str, names: &dyn Fn
             .note(format!("{found}; but a stop could leave too few slots with a leader and enough witnesses"))
             .then(step),
         _ if sure > 0 => Check::Chain.ok(format!("{found}; it can spare {sure}")),
-        _ => Check::Chain
-            .note(found)
-            .then("Before you stop one, have their operators see that `tidewater status --node GATEWAY_URL` shows the others as up."),
+        _ => Check::Chain.note(found).then(
+            "Before you stop one, have their operators see that `tidewater status --node GATEWAY_URL` \
+                shows the others as up.",
+        ),
     }
 }
 

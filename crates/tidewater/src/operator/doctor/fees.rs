@@ -33,12 +33,12 @@ fn judge(patient @ Patient { config, .. }: &Patient, id: GatewayId, stake: u64, 
             ))
             .then(format!(
                 "Move what fees do not need to a key on another machine: {}.",
-                patient.transfer_out(balance - stake / 10)
+                patient.transfer_out(balance - Fees::usual_balance(stake))
             ))
     } else if buys_mib == 0 {
         Check::Fees
             .note(format!("it has no money for fees, {held}"))
-            .then(format!("Give it some with {}.", patient.transfer_in(stake / 10)))
+            .then(format!("Give it some with {}.", patient.transfer_in(Fees::usual_balance(stake))))
     } else if pays_for_nobody {
         Check::Fees
             .note(format!("it pays for nobody, {held}"))

@@ -89,8 +89,11 @@ fn time_sync(dir: &Path) -> io::Result<Duration> {
 fn judge_sync(sync: Duration, is_gateway: bool) -> Finding {
     let found = format!("a sync takes {:.1} ms", sync.as_secs_f64() * 1e3);
     if is_gateway && sync > SLOW_SYNC {
-        return Check::Syncs
-            .wrong(found, "Give the gateway a faster disk, or one of its own, by way of `tidewater move`.");
+        return Check::Syncs.wrong(
+            found,
+            "Give the gateway a faster disk, or one of its own, by way of \
+                `tidewater move --config FILE`.",
+        );
     }
     Check::Syncs.ok(found)
 }

@@ -28,16 +28,16 @@ async fn unreachable<'a>(patient: &Patient, gateways: &[&'a Member]) -> io::Resu
     Ok(join_all(gateways.iter().map(call)).await.into_iter().flatten().collect())
 }
 
-/// Some gateways, by name, with whether each has reached the node as a new caller. Those of its own zone may be behind its firewall.
-async fn calls_from_outside<'a>(patient: &Patient, ledger: &'a Ledger, own: &Member) -> Vec<(&'a str, bool)> {
+/// Some gateways, by name, with whether each has reached the node as a new caller. Those of its own `zone`, which only a gateway
+/// has, may be behind its firewall.
+async fn calls_from_outside<'a>(patient: &Patient, ledger: &'a Ledger, zone: Option<&str>) -> Vec<(&'a str, bool)> {
     let Ok(caller) = caller(patient) else { return Vec::new() };
-    let is_one_zone = ledger.gateways().iter().all(|other| other.whole_zone() == own.whole_zone());
-    let others = ledger
-        .gateways()
-        .iter()
-        .filter(|other| other.key != own.key && (is_one_zone || other.whole_zone() != own.whole_zone()));
+    let is_outside = |other: &Member| Some(other.whole_zone()) != zone;
+    let is_one_zone = !ledger.gateways().iter().any(is_outside);
+    let others =
+        ledger.gateways().iter().filter(|other| other.key != patient.key && (is_one_zone || is_outside(other)));
     let ask = async |helper: &'a Member| {
-        Some((&*helper.name, caller.ask_to_call(helper, own.key, CALL_BACK_PATIENCE).await?))
+        Some((&*helper.name, caller.ask_to_call(helper, patient.key, CALL_BACK_PATIENCE).await?))
     };
     join_all(others.sample(&mut rand::rng(), HELPERS).into_iter().map(ask)).await.into_iter().flatten().collect()
 }
@@ -92,7 +92,7 @@ pub async fn inbound(patient: &Patient, process: &Process, ledger: &Ledger) -> V
                 let seen = views.iter().flat_map(|status| &status.peers).filter(|peer| peer.id == id);
                 seen.map(|peer| !peer.is_silent()).max()
             };
-            let outside = async { join_all(member.map(|own| calls_from_outside(patient, ledger, own))).await.concat() };
+            let outside = calls_from_outside(patient, ledger, member.map(Member::whole_zone));
             let api = join_all(member.map(async |own| (own, async { Rpc::new(&own.api)?.status().await }.await)));
             let (answers, is_heard, outside, api) = tokio::join!(answers, others, outside, api);
             let is_hidden = !answers && outside.iter().any(|(_, has_reached)| *has_reached);

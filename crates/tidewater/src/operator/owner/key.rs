@@ -17,7 +17,7 @@ impl FromStr for OwnerKey {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<OwnerKey, &'static str> {
-        let rest = text.strip_prefix("owner-").ok_or("expected what `tidewater owner new` prints: owner-...")?;
+        let rest = text.strip_prefix("owner-").ok_or("expected what `tidewater owner new FILE` prints: owner-...")?;
         let key = rest.split('-').next().and_then(|key| key.parse().ok()).map(OwnerKey);
         key.filter(|key| key.to_string().eq_ignore_ascii_case(text)).ok_or("it is mistyped or cut short")
     }
