@@ -20,3 +20,6 @@ Anyone may ask, since the doctor signs nothing with the node's key. So a gateway
 **Tests.** `the_doctor_tells_an_outer_firewall_from_a_nat_that_turns_no_call_back` runs real nodes behind a forwarder. The verdicts have tests in `crates/tidewater/src/operator/doctor/reach.rs`.
 
 **A second doctor missed the firewall,** as the tester `b-edge`, a model, showed with `doctor-misses-a-firewall-while-another-doctor-runs`. A gateway ends one round of calls before the next, which took longer than `doctor` waited. It now waits 9 s. Only the case shows this.
+
+**Replicas** were still called only from their own machine. Gateways now call them too, with a new client of the ledger, and only at the addresses in the genesis file. Beside gateways of 0.6.0, which do not, a replica's doctor takes 9 s longer.
+The case `doctor-finds-a-false-fault-in-a-replica-behind-a-nat` shows the NAT, and its control the firewall. The test above has a replica too.
