@@ -1,5 +1,6 @@
 //! What a node's process does whatever its role.
 
+mod code;
 mod heap;
 
 use std::{
@@ -44,6 +45,7 @@ fn live(mut config: Config, mut environment: Environment) -> Result<()> {
     }
     heap::return_in_background()?;
     if config.role == Role::Gateway {
+        code::use_huge_pages()?;
         Priority::Brief.apply();
     }
     tidewater_rules::remember_valid_signatures();

@@ -12,8 +12,8 @@ const RETURN_EVERY: Micros = 60_000_000;
 /// The allocator's own delay, which thus never runs out.
 const PURGE_DELAY_MS: libc::c_long = 600_000;
 
-/// Huge pages shorten the waits of gateways that are short of processors, for half as much memory again. Other nodes do
-/// without them. journal/processor-time-of-0.6.0.md has the figures.
+/// Huge pages shorten the waits of gateways that are short of processors, for about 25 MB more. Other nodes do without
+/// them. journal/pages.md has the figures.
 pub fn use_small_pages() {
     const ZERO: libc::c_ulong = 0;
     // SAFETY: the calls take only numbers, and the node has started no thread that works yet.
