@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::{self, Discriminant},
     sync::Arc,
 };
 
@@ -11,15 +12,13 @@ use tidewater_rules::{
     Position, Promise, PublicKey, Scene, Schedule, SecretKey, SignedBlock, Slot, Vote,
 };
 
-use crate::{Given, given::Key, holder};
+use crate::{Given, batch::Batch, given::Key, holder};
 
 /// A holder waits for its turn only while a window has more than this many blocks left.
 const LAST_CALL_BLOCKS: u64 = 2;
 /// The ledger takes evidence about a slot for a little over two days at most. A witness can be charged for that long, and then
 /// needs the slot's opening.
 const HELD_DAYS: u64 = 3;
-/// A claim takes over 256 bytes, so this also keeps a request within the ledger's count of claims.
-const REQUEST_BYTES: usize = 1 << 20;
 
 /// The ledger cannot answer now. The same work is tried again in the next round.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,6 +57,19 @@ struct View {
     penalties: Page,
     /// See [`holder::claimed`]. It is read when it is first needed.
     claimed: Option<BTreeSet<(Hash, Slot)>>,
+    reported: Reported,
+}
+
+/// The proofs that the ledger has had since the round's block, by their kind, slot and offender. Each lost fragment of a slot
+/// gives much the same ones.
+type Reported = Vec<(Discriminant<Offence>, Slot, GatewayId)>;
+
+/// What a suspect needs in this round.
+enum Need {
+    /// Each of its promises has been kept or claimed for.
+    Nothing,
+    Patience,
+    Claims(Vec<Claim>),
 }
 
 /// It remembers only what saves work, so a new one can take over at any time.
@@ -77,7 +89,7 @@ impl Claimant {
         Claimant { key, schedule, cases: BTreeMap::new(), shared_at: 0, shown: BTreeSet::new() }
     }
 
-    /// Does what the latest block allows for each suspect in turn, and calls `release` with those that need no more.
+    /// Does what the latest block allows for each suspect in turn, and calls `release` with those that need no more, maybe twice.
     pub fn round(
         &mut self,
         ledger: &mut impl Ledger,
@@ -91,22 +103,39 @@ impl Claimant {
         self.schedule.forget_before(oldest);
         let (block, penalties) = ledger.query(Query::PENALTIES)?;
         let Block { height, tip, .. } = block.value;
-        let mut view = View { block, penalties, claimed: None };
+        let mut view = View { block, penalties, claimed: None, reported: Reported::new() };
         // A loss for which nobody pays is kept for as long as late claims are taken, in case a proof turns up. The ledger
         // counts that day in blocks, so that no stall uses it up.
         let day = DAY_MS.div_ceil(self.schedule.genesis().block_ms);
         let mut outcome = self.share_receipts(ledger, suspects, height);
-        for given in suspects.iter().filter(|given| given.slot() < tip.position.slot) {
+        let (mut batch, mut overdue) = (Batch::default(), Vec::new());
+        for given in suspects.iter().map(Arc::as_ref).filter(|given| given.slot() < tip.position.slot) {
             let since = self.cases.entry(given.key()).or_insert(Case { height, searched: false }).height;
             let days = if given.is_held() { HELD_DAYS } else { 1 };
-            match self.attend(ledger, given, &mut view) {
-                Ok(finished) if finished || height > since + days * day => release(given),
-                Ok(_) => {}
+            let need = self.attend(ledger, given, &mut view);
+            overdue.extend((need.is_ok() && height > since + days * day).then_some(given));
+            let step = need.and_then(|need| match need {
+                Need::Nothing => Ok(vec![given]),
+                Need::Patience => Ok(Vec::new()),
+                Need::Claims(claims) => {
+                    let full = if batch.takes(&claims) { Batch::default() } else { mem::take(&mut batch) };
+                    batch.add(given, claims);
+                    self.hand_in(ledger, full)
+                }
+            });
+            match step {
+                Ok(finished) => finished.into_iter().for_each(&mut release),
                 // Unless the whole ledger is gone, one suspect's trouble must not hold up the others.
                 Err(error) => outcome = ledger.query(Query::PENALTIES).map(|_| Err(error))?,
             }
         }
+        self.hand_in(ledger, batch)?.into_iter().chain(overdue).for_each(release);
         outcome
+    }
+
+    /// Gives the suspects that need no more.
+    fn hand_in<'a>(&self, ledger: &mut impl Ledger, batch: Batch<'a>) -> Result<Vec<&'a Given>, Unavailable> {
+        batch.hand_in(ledger, |claims| Request::gateway_claims(self.schedule.chain(), &self.key, claims))
     }
 
     /// After each block, since the other witnesses can come back at any time.
@@ -133,15 +162,14 @@ impl Claimant {
         Ok(())
     }
 
-    /// Returns whether each of the promises has been kept, claimed for, or refused for good.
-    fn attend(&mut self, ledger: &mut impl Ledger, given: &Given, view: &mut View) -> Result<bool, Unavailable> {
+    fn attend(&mut self, ledger: &mut impl Ledger, given: &Given, view: &mut View) -> Result<Need, Unavailable> {
         if given.receipt().is_none() {
             return self.pursue(ledger, given, given.key(), view);
         }
         self.show_opening(ledger, given.slot(), &view.penalties)?;
         let receipts = ledger.receipts(&given.header.id());
         let pooled = self.with_epochs(ledger, |schedule| holder::pool(schedule, given.header, &receipts))?;
-        let Some(backing) = pooled.flatten() else { return Ok(false) };
+        let Some(backing) = pooled.flatten() else { return Ok(Need::Patience) };
         let mut saved = given.clone();
         saved.backing = backing;
         self.pursue(ledger, &saved, given.key(), view)
@@ -157,7 +185,7 @@ impl Claimant {
         let arms = ledger.dropped_arms(slot);
         let culprits = self.with_epochs(ledger, |schedule| hidden.culprits(schedule, &arms))?.unwrap_or_default();
         if !culprits.is_empty() {
-            self.report(ledger, culprits, penalties, &[], true)?;
+            self.report(ledger, culprits, penalties, &mut Reported::new(), &[], true)?;
             self.shown.insert(slot);
         }
         Ok(())
@@ -169,8 +197,8 @@ impl Claimant {
         given: &Given,
         case: Key,
         view: &mut View,
-    ) -> Result<bool, Unavailable> {
-        let View { block, penalties, claimed } = view;
+    ) -> Result<Need, Unavailable> {
+        let View { block, penalties, claimed, reported } = view;
         let payer = self.with_epochs(ledger, |schedule| penalties.payer_for(schedule, given.slot(), &given.backing))?;
         let (payer, height) = (payer.flatten(), block.value.height);
         let window = payer.and_then(|payer| payer.window);
@@ -180,15 +208,15 @@ impl Claimant {
         let waits =
             given.is_held() && has_time && height < since + holder::turn(&self.schedule, given, self.key.public());
         if waits || (window.is_none() && searched) {
-            return Ok(false);
+            return Ok(Need::Patience);
         }
         let mut claims = claims(ledger, given, &block.value)?;
-        let Some(first) = claims.first() else { return Ok(true) };
+        let Some(first) = claims.first() else { return Ok(Need::Nothing) };
         let mut has_payer = window.is_some();
         if !searched {
             let proofs = self.proofs(ledger, first, block)?;
             let liable = liable(&self.schedule, given.slot(), &given.backing).unwrap_or_default();
-            has_payer |= self.report(ledger, proofs, penalties, &liable, window == Some(Window::First))?;
+            has_payer |= self.report(ledger, proofs, penalties, reported, &liable, window == Some(Window::First))?;
             self.cases.entry(case).and_modify(|case| case.searched = true);
         }
         if given.is_held() {
@@ -198,11 +226,11 @@ impl Claimant {
             };
             claims.retain(|claim| !claimed.contains(&(claim.promise.id, given.slot())));
         }
-        let request = |claims| match given.is_saved() {
-            true => Request::Claims(claims),
-            false => Request::gateway_claims(self.schedule.chain(), &self.key, claims),
-        };
-        if has_payer { hand_in(ledger, claims, request) } else { Ok(claims.is_empty()) }
+        Ok(match (claims.is_empty(), has_payer) {
+            (true, _) => Need::Nothing,
+            (false, true) => Need::Claims(claims),
+            (false, false) => Need::Patience,
+        })
     }
 
     /// What the settled log proves against the fragment's leader, and against those whose seals or absence lost it.
@@ -229,6 +257,7 @@ impl Claimant {
         ledger: &mut impl Ledger,
         mut proofs: Vec<Offence>,
         penalties: &Page,
+        reported: &mut Reported,
         liable: &[GatewayId],
         is_covered: bool,
     ) -> Result<bool, Unavailable> {
@@ -243,11 +272,19 @@ impl Claimant {
             if !proof.convicts() && (is_covered || opened) {
                 continue;
             }
-            let pays =
-                !is_repeat(&proof) && proof.offender(&self.schedule).is_ok_and(|offender| liable.contains(&offender));
-            let verdict = ledger.submit(Request::Report { offence: Arc::new(proof), reporter: self.key.public() })?;
-            // A refusal of this kind means that another node has been faster, since the last block.
-            opened |= pays && matches!(verdict, Ok(_) | Err(Rejection::Slashed));
+            let offender = proof.offender(&self.schedule).ok();
+            let pays = !is_repeat(&proof) && offender.is_some_and(|offender| liable.contains(&offender));
+            let name = offender.map(|offender| (mem::discriminant(&proof), proof.slot(), offender));
+            if name.is_none_or(|name| !reported.contains(&name)) {
+                let verdict =
+                    ledger.submit(Request::Report { offence: Arc::new(proof), reporter: self.key.public() })?;
+                // A refusal of this kind means that another node has been faster, since the last block.
+                if !matches!(verdict, Ok(_) | Err(Rejection::Slashed)) {
+                    continue;
+                }
+                reported.extend(name);
+            }
+            opened |= pays;
         }
         Ok(opened)
     }
@@ -278,28 +315,4 @@ fn claims(ledger: &mut impl Ledger, given: &Given, block: &Block) -> Result<Vec<
         }
     }
     Ok(claims)
-}
-
-/// Returns whether the ledger's verdict on every claim is its last.
-fn hand_in(
-    ledger: &mut impl Ledger,
-    claims: Vec<Claim>,
-    to_request: impl Fn(Vec<Claim>) -> Request,
-) -> Result<bool, Unavailable> {
-    use Rejection::{NobodySlashed, NotLost, NotSettled, WindowClosed};
-    let mut claims = claims.into_iter().peekable();
-    let mut finished = true;
-    while claims.peek().is_some() {
-        let mut request = Vec::new();
-        let mut bytes = 0;
-        while let Some(claim) = claims.next_if(|_| bytes < REQUEST_BYTES) {
-            bytes += borsh::object_length(&claim).expect("it fits in memory");
-            request.push(claim);
-        }
-        let Ok(Outcome::Claims(verdicts)) = ledger.submit(to_request(request))? else { return Ok(false) };
-        // The next block can show a winner for a claim that had none, or open another signer's stake.
-        let may_change = |verdict: &_| matches!(verdict, Err(NotLost | NotSettled | NobodySlashed | WindowClosed));
-        finished &= !verdicts.iter().any(may_change);
-    }
-    Ok(finished)
 }

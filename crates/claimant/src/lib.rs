@@ -9,6 +9,7 @@
 //!
 //! There is no I/O here. The caller stores the book and supplies the [`Ledger`].
 
+mod batch;
 mod book;
 mod claimant;
 mod file;

@@ -14,14 +14,20 @@ use world::{REPORTER, STAKE, World, key, public};
 const GENESIS_VERSION: u32 = LATEST_RULES;
 const VICTIMS: [u32; 3] = [10_000, 10_001, 10_002];
 
+/// What has gone to the ledger.
+#[derive(Default)]
+struct Sent {
+    claims: usize,
+    requests: usize,
+}
+
 /// The fragment `lost` had all its receipts, and another was settled.
 struct Scene {
     world: World,
     lost: Arc<Fragment>,
     signers: Vec<GatewayId>,
     holders: BTreeMap<GatewayId, (Book, Claimant)>,
-    /// How many claims have been sent to the ledger.
-    sent: usize,
+    sent: Sent,
     /// The ledger is out of reach for so many of the next reports.
     lost_reports: usize,
 }
@@ -36,7 +42,7 @@ impl Scene {
         rival.then(|| world.extend(&[]));
         world.run(3);
         let signers = world.certificate(VoteKind::Receipt, &lost).votes().map(|vote| vote.signer).collect();
-        Scene { world, lost, signers, holders: BTreeMap::new(), sent: 0, lost_reports: 0 }
+        Scene { world, lost, signers, holders: BTreeMap::new(), sent: Sent::default(), lost_reports: 0 }
     }
 
     /// The holder has restarted since it dropped the fragment.
@@ -105,7 +111,7 @@ struct Line<'a> {
     world: &'a mut World,
     book: &'a Book,
     shared: &'a mut Vec<(Vec<PublicKey>, Vec<Vote>)>,
-    sent: &'a mut usize,
+    sent: &'a mut Sent,
     lost_reports: &'a mut usize,
 }
 
@@ -138,8 +144,9 @@ impl Ledger for Line<'_> {
             *self.lost_reports -= 1;
             return Err(Unavailable("it is out of reach".into()));
         }
+        self.sent.requests += 1;
         if let Request::Claims(claims) = &request {
-            *self.sent += claims.len();
+            self.sent.claims += claims.len();
         }
         Ok(self.world.request(request))
     }
@@ -166,7 +173,7 @@ fn any_one_holder_gets_every_entry_paid_and_many_holders_send_each_claim_once() 
             scene.blocks(9);
             assert_eq!(scene.paid(), [STAKE / 100; 3]);
             assert!(scene.holders.values().all(|(book, _)| book.suspects().is_empty()));
-            assert_eq!(scene.sent, VICTIMS.len());
+            assert_eq!(scene.sent.claims, VICTIMS.len());
         }
     }
 }
@@ -179,7 +186,7 @@ fn witnesses_that_never_saw_a_certificate_pool_their_receipts_and_one_too_few_cl
     let forged = Vote { kind: VoteKind::Receipt, fragment, signer: signers[0], signature: Signature([0; 64]) };
     scene.holders.values_mut().for_each(|(book, _)| book.hold_receipts(&[forged]));
     scene.blocks(9);
-    assert_eq!((scene.sent, scene.paid()), (0, [0; 3]));
+    assert_eq!((scene.sent.claims, scene.paid()), (0, [0; 3]));
     scene.add_holder(signers[0], false);
     scene.blocks(9);
     assert_eq!(scene.paid(), [STAKE / 100; 3]);
@@ -229,4 +236,27 @@ fn those_who_hid_a_slot_refund_its_signers_though_they_were_slashed_for_another(
     assert_eq!(state.slashings().count(), hiders.len());
     assert_eq!(state.charges().map(|charge| charge.paid).sum::<u64>(), 0);
     assert_eq!(state.slashings().map(|slashing| slashing.paid).sum::<u64>(), 3 * STAKE / 100);
+}
+
+/// Each request waits for a commit, which can take a second. The second run has more claims than fit in one.
+#[test]
+fn the_claims_for_hundreds_of_lost_fragments_take_a_few_requests() {
+    for (entries, most_requests) in [(1, 3), (8, 6)] {
+        let mut scene = Scene::new(LATEST_RULES, true);
+        let (world, mut book, mut tip) = (&scene.world, Book::new(usize::MAX), scene.lost.clone());
+        let slot = tip.header().slot;
+        for victim in 20_000..20_300 {
+            let transactions = Vec::from_iter((0..entries).map(|nonce| world.transaction(victim, nonce)));
+            tip = world.fragment(slot, tip.header(), &transactions);
+            let (backing, promised) = (world.backing(VoteKind::Receipt, &tip), Vec::from_iter((0..).zip(transactions)));
+            book.hold(Arc::new(Given::new(*tip.header(), backing, tip.tree(), &promised).unwrap()));
+        }
+        book.hold_arms(scene.lost.opening().unwrap().votes.clone());
+        book.note_settled(slot + 1);
+        scene.holders.insert(0, (book, Claimant::new(world.schedule().clone(), key(0))));
+        scene.blocks(9);
+        assert!((20_000..20_300).all(|victim| scene.world.state.balance(&public(victim)) > 0));
+        assert!(scene.holders[&0].0.suspects().is_empty());
+        assert!(scene.sent.requests <= most_requests, "it took {} requests", scene.sent.requests);
+    }
 }
