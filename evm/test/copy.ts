@@ -75,12 +75,13 @@ export class Copy {
     ]);
   }
 
-  async startAdapter(): Promise<void> {
+  async startAdapter(env: object = {}): Promise<void> {
     const engine = `http://127.0.0.1:${(this.proxy.address() as AddressInfo).port}`;
-    this.adapter = await Program.start(ADAPTER, [
+    const args = [
       ...["run", "--genesis", this.devnet.genesisPath, "--node", this.node, "--key", join(this.dir, "adapter.key")],
       ...["--engine", engine, "--jwt-secret", join(this.dir, "jwt.hex"), "--listen", `${ownHost()}:0`],
-    ]);
+    ];
+    this.adapter = await Program.start(ADAPTER, args, env);
   }
 
   async ready(): Promise<void> {

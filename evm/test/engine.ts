@@ -15,6 +15,7 @@ import { call, funded } from "./wallet.js";
 export interface Block {
   hash: Hex;
   number: Hex;
+  gasUsed: Hex;
 }
 
 const ORIGIN = { extraData: "0x", parentBeaconBlockRoot: zeroHash, mixHash: zeroHash };

@@ -30,18 +30,23 @@ test("only gas that was used holds up forced transactions", async (t) => {
   const block = async (...raws: Promise<Hex>[]) => {
     await engine.open(8);
     const tried = await engine.force((await Promise.all(raws)).flatMap((raw) => [junk, raw]));
-    await engine.close();
+    const { number, gasUsed } = await engine.close();
+    const receipts = await call<Receipt[]>(engine.url, "eth_getBlockReceipts", number);
+    assert.equal(gasUsed, receipts.at(-1)?.cumulativeGasUsed);
     return tried;
   };
 
   assert.equal(await block(sign(0, greedy), sign(1, greedy), sign(2, half), sign(3, {}), sign(4, greedy)), 9);
   assert.equal(await block(sign(4, greedy), sign(5, FILLER), sign(6, {})), 5);
   assert.equal(await block(sign(6, {})), 2);
+  // The second runs past the block's limit.
+  assert.equal(await block(sign(7, {}), sign(8, FILLER)), 4);
+  assert.equal(await block(sign(9, {})), 2);
   // It executes its last blocks again.
   const { hash } = await engine.head();
   await engine.restart();
   assert.equal((await engine.head()).hash, hash);
-  assert.equal(await call(engine.url, "eth_getTransactionCount", funded(0).address, "latest"), "0x7");
+  assert.equal(await call(engine.url, "eth_getTransactionCount", funded(0).address, "latest"), "0xa");
 });
 
 test("blocks that others fill", async (t) => {
@@ -90,7 +95,10 @@ test("blocks that others fill", async (t) => {
     await Promise.all(crowd.slice(1).map((raw) => save(raw, WAITS)));
     await Promise.all(crowd.slice(0, 1).map((raw) => save(raw, WAITS)));
     for (const raw of messages) await force(raw);
-    const blocks: Hex[] = [];
+    const [blocks, last] = [[] as Hex[], forced.at(-1) ?? "0x"];
+    const isKnown = async (copy: Copy) =>
+      (await insist<object | null>(copy, "eth_getTransactionByHash", keccak256(last))) !== null;
+    await until("the last message", () => isKnown(calm), PATIENCE_MS);
     for (const [place, raw] of forced.entries()) {
       const { blockNumber, transactionIndex } = await runs(raw);
       // A filler shares its block only with a small one just before it.
@@ -99,9 +107,9 @@ test("blocks that others fill", async (t) => {
       blocks.push(blockNumber);
       if (place === 5) await restarted.adapter.stop().then(() => restarted.startAdapter());
       if (place === 10) await restarted.engine.stop().then(() => restarted.startEngine());
+      for (const copy of [calm, restarted]) assert(await isKnown(copy), "a deferred transaction is called dropped");
     }
 
-    const last = forced.at(-1) ?? "0x";
     const block = (copy: Copy, name: string) => insist<Block | null>(copy, "eth_getBlockByNumber", name, false);
     const { blockNumber } = await runs(last);
     for (const copy of copies) {

@@ -20,8 +20,8 @@ export class Program {
 
   private constructor(private readonly child: ChildProcess) {}
 
-  static async start(path: string, args: string[]): Promise<Program> {
-    const child = spawn(path, args, { stdio: ["ignore", "pipe", "pipe"] });
+  static async start(path: string, args: string[], env: object = {}): Promise<Program> {
+    const child = spawn(path, args, { env: { ...process.env, ...env }, stdio: ["ignore", "pipe", "pipe"] });
     const [program, kill] = [new Program(child), () => child.kill("SIGKILL")];
     process.on("exit", kill);
     child.on("exit", () => process.off("exit", kill));

@@ -129,6 +129,24 @@ test("calls for the next block run in that block's context", async (t) => {
   assert.deepEqual([latest, pending], [await contextOf(Number(number) - 1), await contextOf(Number(number))]);
 });
 
+test("gas is enough for a block that comes late, and a near deadline fails no estimate", async (t) => {
+  // After the time 6, the first stores the time and the second reverts.
+  for (const [late, status] of [
+    ["425f55", "0x1"],
+    ["5f5ffd", "0x0"],
+  ]) {
+    const engine = await Engine.start();
+    t.after(() => engine.stop());
+    const data: Hex = `0x6c42600610600857005b${late}005f52600d6013f3`;
+    await engine.add(await payment(SENDER, CONTRACT, 0, { to: null, data, gas: 100_000n }));
+    const gas = await call<Hex>(engine.url, "eth_estimateGas", { from: SENDER.address, to: CONTRACT });
+    const raw = await payment(SENDER, CONTRACT, 1, { gas: BigInt(gas) });
+    engine.time += 9;
+    await engine.add(raw);
+    assert.equal((await call<{ status: Hex }>(engine.url, "eth_getTransactionReceipt", keccak256(raw))).status, status);
+  }
+});
+
 test("a transaction of each type reads back as it was signed", async (t) => {
   const engine = await Engine.start();
   t.after(() => engine.stop());

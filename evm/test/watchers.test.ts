@@ -1,6 +1,9 @@
 /** Stock watchers see each event once, and learn of one that a rewind has removed. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, request } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -65,6 +68,43 @@ test("viem and ethers follow events through a rewind", async (t) => {
   await engine.add(raws[1], raws[2]);
   await hear("+2");
   assert.deepEqual([byViem, byEthers], Array(2).fill(["+0", "+1", "-1", "+1", "+2"]));
+});
+
+test("viem hears each event once from engines that are taken in turn, and after one has gone", async (t) => {
+  const engines = await Promise.all(range(2).map(() => Engine.start()));
+  let [serving, turn, polls] = [engines, 0, 0];
+  const balancer = createServer((asked, answer) => {
+    const passed = request(serving[turn++ % serving.length]?.url ?? "", { method: "POST" }, (said) =>
+      said.pipe(answer),
+    );
+    asked.on("data", (body) => (polls += Number(String(body).includes("eth_getFilterChanges"))));
+    asked.pipe(passed).on("error", () => answer.destroy());
+  });
+  await once(balancer.listen(0, "127.0.0.1"), "listening");
+  const transport = http(`http://127.0.0.1:${(balancer.address() as AddressInfo).port}`, { timeout: PATIENCE_MS });
+  const viem = createPublicClient({ transport, pollingInterval: 20 }).extend(() => ({
+    uninstallFilter: () => Promise.resolve(true),
+  }));
+  const heard: string[] = [];
+  const unwatch = watchEvent(viem, { onLogs: (logs) => heard.push(...logs.map(name)) });
+  t.after(async () => {
+    unwatch();
+    balancer.close().closeAllConnections();
+    await Promise.all(engines.map((engine) => engine.stop()));
+  });
+  const add = (...block: Hex[]) => Promise.all(engines.map((engine) => engine.add(...block)));
+  const hear = (count: number) => until("an event", () => heard.length >= count, PATIENCE_MS);
+  await until("a poll", () => polls > 0, PATIENCE_MS);
+  await add(raws[0]);
+  await hear(1);
+  // Viem has asked the first engine for the height, and the second for the filter.
+  serving = engines.slice(0, 1);
+  await add(raws[1]);
+  for (let block = 0; block < 30; block++) await add();
+  await hear(2);
+  await add(raws[2]);
+  await hear(3);
+  assert.deepEqual(heard, ["+0", "+1", "+2"]);
 });
 
 test("a filter keeps to its blocks", async (t) => {

@@ -8,6 +8,8 @@ use tidewater_client::{Cursor, Error};
 /// From these rules on, a transaction can read nothing that depends on how its slot ends, so its result is known at once.
 /// An early nonce also runs as soon as its turn comes, and a block's size counts towards the base fee.
 pub const OPEN_RULES: u32 = 7;
+/// From these rules on, `gasUsed` is always what a block's receipts add up to. Before, it was the load that the base fee follows.
+pub const TRUE_GAS_RULES: u32 = 8;
 
 /// The part of a header that the adapter needs.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
@@ -24,6 +26,9 @@ pub struct Block {
     pub gas_used: u64,
     #[serde(with = "alloy_serde::quantity")]
     pub base_fee_per_gas: u64,
+    /// The engine gives it only where it does not follow from the gas that was used.
+    #[serde(default, with = "alloy_serde::quantity::opt")]
+    pub next_base_fee_per_gas: Option<u64>,
     pub miner: Address,
     #[serde(flatten)]
     pub origin: Origin,
@@ -47,7 +52,9 @@ impl Block {
     }
 
     pub fn next_base_fee(&self) -> u64 {
-        calc_next_block_base_fee(self.gas_used, self.gas_limit, self.base_fee_per_gas, BaseFeeParams::ethereum())
+        let Block { gas_used, gas_limit, base_fee_per_gas, .. } = *self;
+        let by_gas = || calc_next_block_base_fee(gas_used, gas_limit, base_fee_per_gas, BaseFeeParams::ethereum());
+        self.next_base_fee_per_gas.unwrap_or_else(by_gas)
     }
 }
 

@@ -7,7 +7,7 @@ use alloy_eips::eip4895::Withdrawal;
 
 pub use self::{
     deposits::Deposits,
-    waiting::{WAITING_BLOCKS, WAITING_BYTES, WAITING_RULES, Waiting, is_waiting, waiting_in, waiting_nonce},
+    waiting::{WAITING_BLOCKS, WAITING_RULES, Waiting, is_waiting, waiting_in, waiting_nonce},
 };
 use crate::chain::Draft;
 

@@ -175,8 +175,9 @@ impl Engine {
         self.call("tw_forceIntoBlock", (id, forced)).await
     }
 
-    pub async fn note_deferred(&self, block: B256, message: u64) -> Result<(), RpcError> {
-        self.call("tw_noteDeferred", (block, message)).await
+    /// `first` is the first message that `block` has had no room for. `new` are its own from there on, with their numbers.
+    pub async fn note_deferred(&self, block: B256, first: u64, new: &[(u64, Bytes)]) -> Result<(), RpcError> {
+        self.call("tw_noteDeferred", (block, first, new)).await
     }
 
     /// The number of the first message that a block has left to later ones.

@@ -4,6 +4,7 @@ mod admission;
 mod backlog;
 mod follow;
 mod queue;
+mod recency;
 mod states;
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,7 @@ mod tests;
 use std::{
     collections::HashMap,
     mem,
-    sync::{Arc, Weak, atomic::AtomicI64},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -29,15 +30,17 @@ use self::{
     admission::Recent,
     backlog::{Backlog, keeping_nonce},
     queue::Verdict,
+    recency::Recency,
     states::{State, States},
 };
 pub use self::{
     admission::{Admitted, Candidate},
     backlog::{Held, PENDING_BLOCKS, Ticket},
+    recency::Mark,
 };
 use crate::{
     block::Block,
-    carry::{WAITING_BYTES, WAITING_RULES, waiting_nonce},
+    carry::{WAITING_RULES, waiting_nonce},
     engine::Engine,
     error::RpcError,
     head::{Executed, Heads},
@@ -48,6 +51,11 @@ use crate::{
 
 /// How long a send holds up the reads of its batch. Most earlier nonces come within this, and then one entry is enough.
 const SHORT_GAP_WAIT: Duration = Duration::from_millis(250);
+/// For the transactions that this adapter has saved before their turn, until they have run or are dropped. They may never pay.
+/// Those for which their slot has no room to wait are kept and sent again, like any that is skipped.
+const AHEAD_BYTES: usize = 32 << 20;
+/// One account's share of that, which is a block's worth.
+const ACCOUNT_AHEAD_BYTES: usize = 8 << 20;
 
 pub struct Pool {
     client: Client,
@@ -58,12 +66,9 @@ pub struct Pool {
     room: Room,
     backlog: Mutex<Backlog>,
     admitted: Mutex<Recent>,
-    /// The time of the last fragment that the backlog has.
-    log_time_ms: watch::Sender<u64>,
-    log_age_ms: AtomicI64,
+    pub recency: Recency,
     /// An account lives as long as a call, or an entry that is not final, holds it.
     accounts: Mutex<HashMap<Address, Weak<Account>>>,
-    /// For the entries that wait in the log.
     ahead_room: Arc<Semaphore>,
 }
 
@@ -105,22 +110,10 @@ impl Account {
 
 impl Pool {
     pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
-        let (room, backlog, admitted, log_time_ms, log_age_ms, accounts) = Default::default();
-        let (states, ahead_room) = (States::new(engine), Arc::new(Semaphore::new(WAITING_BYTES)));
-        Pool {
-            client,
-            key,
-            chain_id,
-            head,
-            states,
-            room,
-            backlog,
-            admitted,
-            log_time_ms,
-            log_age_ms,
-            accounts,
-            ahead_room,
-        }
+        let (room, backlog, admitted, accounts) = Default::default();
+        let (states, recency) = (States::new(engine), Recency::new(client.clone()));
+        let ahead_room = Arc::new(Semaphore::new(AHEAD_BYTES));
+        Pool { client, key, chain_id, head, states, room, backlog, admitted, recency, accounts, ahead_room }
     }
 
     /// Looks at a transaction, if it is pending.
@@ -163,7 +156,7 @@ impl Pool {
         self.at_head(signed.from, &mut self.head.clone(), &mut known, Instant::now() + PATIENCE, is_unused).await?
     }
 
-    fn recover(&self, raw: &Bytes) -> Result<(TxEnvelope, Arc<Signed>), RpcError> {
+    pub fn recover(&self, raw: &Bytes) -> Result<(TxEnvelope, Arc<Signed>), RpcError> {
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let signed = Signed::recover(&transaction, raw.clone()).ok_or_else(RpcError::bad_signature)?;
         Ok((transaction, Arc::new(signed)))
@@ -270,7 +263,7 @@ impl Pool {
     /// Saves a transaction before its turn. A batch is answered whole, and ethers batches whatever calls it has. So it may
     /// need a read of the very batch that waits before it can sign the missing nonce.
     ///
-    /// `None` if it cannot wait in the log, for the chain's rules or for lack of room. Then nothing was sent.
+    /// `None` if the chain's rules let nothing wait, or this adapter has no room. Then nothing was sent.
     async fn send_ahead(self: &Arc<Self>, submission: &Submission) -> Result<Option<Ticket>, RpcError> {
         let Submission { signed, account, .. } = submission;
         let can_wait = self.has_waiting().await;
@@ -279,13 +272,16 @@ impl Pool {
             return Ok(Some(repeated));
         }
         let room = self.ahead_room.clone().try_acquire_many_owned(signed.raw.len() as u32);
-        let (true, Ok(room)) = (can_wait, room) else { return Ok(None) };
+        let taken = self.backlog.lock().ahead_bytes(signed.from);
+        let (true, Ok(room)) = (can_wait && taken + signed.raw.len() <= ACCOUNT_AHEAD_BYTES, room) else {
+            return Ok(None);
+        };
         let is_free = |head: &Block, state: &State| self.backlog.lock().check_free(signed, state, head);
         self.at_head(signed.from, &mut self.head.clone(), &mut turn.state, Instant::now() + PATIENCE, is_free)
             .await??;
         let ticket = self.send(&mut turn.sender, waiting_nonce(unix_ms()), submission, None).await?;
         if let Some(held) = self.backlog.lock().get_mut(&signed.hash) {
-            held.waiting_room.push(room);
+            held.ahead_room.push(room);
             self.resend(held);
         }
         Ok(Some(ticket))

@@ -184,11 +184,15 @@ async fn upgrade(State(server): State<Server>, request: WebSocketUpgrade) -> Res
 }
 
 /// Ethers uses a pending nonce again for 250 ms after asking for it, so a wallet that is done sooner fails with its next send.
-/// Only the order of its fields tells it from other libraries.
-fn pause_for(call: &str) -> Duration {
-    let is_ethers =
-        call.starts_with(r#"{"method":"eth_getTransactionCount","#) && call.ends_with(r#","jsonrpc":"2.0"}"#);
-    Duration::from_millis(if is_ethers && call.contains(r#""pending""#) { 250 } else { 0 })
+/// It writes the address in lower case, which outlasts a proxy that rewrites calls. Viem writes the checksum, and need not wait.
+fn pause_for(method: &str, params: &[Raw]) -> Duration {
+    let may_be_ethers = |address: &Raw| !address.get().contains(char::is_uppercase);
+    match (method, params) {
+        ("eth_getTransactionCount", [address, block]) if may_be_ethers(address) && block.get() == r#""pending""# => {
+            Duration::from_millis(250)
+        }
+        _ => Duration::ZERO,
+    }
 }
 
 impl Server {
@@ -225,7 +229,8 @@ impl Server {
             id = call.id;
             let room = self.take_room(raw.get().len() + CALL_BYTES)?;
             let (methods, params, caller) = (self.methods.clone(), call.params.unwrap_or_default(), caller.clone());
-            let (began, pause, is_send) = (Instant::now(), pause_for(raw.get()), call.method.starts_with("eth_send"));
+            let (began, pause, is_send) =
+                (Instant::now(), pause_for(&call.method, &params), call.method.starts_with("eth_send"));
             let task = tokio::spawn(async move {
                 let result = caller.run(methods.call(&call.method, &params, holds_up_reads)).await;
                 let unwritten =
@@ -264,18 +269,24 @@ mod tests {
     use super::*;
 
     const OF_ETHERS: &str =
-        r#"{"method":"eth_getTransactionCount","params":["0x01","pending"],"id":2,"jsonrpc":"2.0"}"#;
+        r#"{"method":"eth_getTransactionCount","params":["0xab","pending"],"id":2,"jsonrpc":"2.0"}"#;
+
+    fn pause(call: &str) -> Duration {
+        let Call { method, params, .. } = serde_json::from_str(call).unwrap();
+        pause_for(&method, &params.unwrap())
+    }
 
     #[test]
     #[should_panic(expected = "ethers waits")]
     fn ethers_gets_its_nonce_soon_enough_for_a_receipt_in_200_ms() {
-        assert!(pause_for(OF_ETHERS) < Duration::from_millis(200), "ethers waits");
+        assert!(pause(OF_ETHERS) < Duration::from_millis(200), "ethers waits");
     }
 
     #[test]
-    #[should_panic(expected = "ethers is hidden")]
     fn ethers_is_known_behind_a_proxy_that_rewrites_calls() {
-        let rewritten = r#"{"id":2,"jsonrpc":"2.0","method":"eth_getTransactionCount","params":["0x01","pending"]}"#;
-        assert_eq!(pause_for(rewritten), pause_for(OF_ETHERS), "ethers is hidden");
+        let rewritten =
+            r#"{"id": 2, "jsonrpc": "2.0", "method": "eth_getTransactionCount", "params": ["0xab", "pending"]}"#;
+        assert_eq!(pause(rewritten), pause(OF_ETHERS));
+        assert_eq!(pause(&rewritten.replace("0xab", "0xaB")), Duration::ZERO);
     }
 }

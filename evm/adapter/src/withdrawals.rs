@@ -3,7 +3,7 @@
 pub mod reports;
 
 use alloy_primitives::{Address, Bytes, U256, address, hex, keccak256};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_rules::{PublicKey, Withdrawal, WithdrawalList, WithdrawalProof};
@@ -21,32 +21,22 @@ pub fn code(genesis_ether: [u8; 32]) -> Bytes {
     [&compiled[..], &genesis_ether].concat().into()
 }
 
-/// The withdrawals from the number `first` on, up to the end of `block`, which must have settled.
+/// Up to 1,000 withdrawals from the number `first` on. They end with those of `block`, which must have settled.
 ///
 /// The engine has the state of its last blocks only. But the contract's list only grows, and names each entry's block.
-async fn listed(engine: &Engine, first: u64, block: &Block) -> Result<Vec<Withdrawal>> {
-    let mut found = Vec::new();
-    loop {
-        let next = first + found.len() as u64;
-        let input = Bytes::from([&keccak256("list(uint256)")[..4], &U256::from(next).to_be_bytes::<32>()].concat());
-        let call = (json!({ "to": ADDRESS, "input": input }), "pending");
-        let (progress, pages) = engine.with_progress::<Bytes>("eth_call", [call]).await?;
-        ensure!(progress.head >= block.number, "the engine is replaying the log");
-        let page = pages?.remove(0);
-        // An offset and a length come first. Before the contract exists, the answer is empty.
-        let (words, _) = page.get(64..).unwrap_or_default().as_chunks::<32>();
-        let whole = |word: &[u8; 32]| U256::from_be_bytes(*word).saturating_to::<u64>();
-        let settled = words.as_chunks().0.iter().take_while(|[_, _, number]| whole(number) <= block.number);
-        let withdrawal = |(number, [to, amount, _]): (u64, &[_; 3])| Withdrawal {
-            number,
-            to: PublicKey(*to),
-            amount: whole(amount),
-        };
-        found.extend((next..).zip(settled).map(withdrawal));
-        if first + found.len() as u64 == next {
-            return Ok(found);
-        }
-    }
+async fn page(engine: &Engine, first: u64, block: &Block) -> Result<Vec<Withdrawal>> {
+    let input = Bytes::from([&keccak256("list(uint256)")[..4], &U256::from(first).to_be_bytes::<32>()].concat());
+    let call = (json!({ "to": ADDRESS, "input": input }), "pending");
+    let (progress, pages) = engine.with_progress::<Bytes>("eth_call", [call]).await?;
+    ensure!(progress.head >= block.number, "the engine is replaying the log");
+    let page = pages?.remove(0);
+    // An offset and a length come first. Before the contract exists, the answer is empty.
+    let (words, _) = page.get(64..).unwrap_or_default().as_chunks::<32>();
+    let whole = |word: &[u8; 32]| U256::from_be_bytes(*word).saturating_to::<u64>();
+    let settled = words.as_chunks().0.iter().take_while(|[_, _, number]| whole(number) <= block.number);
+    let withdrawal =
+        |(number, [to, amount, _]): (u64, &[_; 3])| Withdrawal { number, to: PublicKey(*to), amount: whole(amount) };
+    Ok((first..).zip(settled).map(withdrawal).collect())
 }
 
 pub(crate) struct Prover {
@@ -66,13 +56,18 @@ impl Prover {
         let payable = self.client.bridge().await?.1.and_then(|bridge| bridge.payable);
         let Some(payable) = payable.filter(|payable| number < payable.count) else { return Ok(None) };
         let mut settled = self.settled.lock().await;
-        if settled.count() < payable.count {
+        // Page by page, so that a caller who gives up leaves its work to the next.
+        while settled.count() < payable.count {
             let block = self.engine.block(alloy_eips::BlockNumberOrTag::Finalized).await?;
-            let next = listed(&self.engine, settled.count(), &block).await?;
+            let next = page(&self.engine, settled.count(), &block).await?;
+            ensure!(!next.is_empty(), "the engine has not come as far as the attesters");
             settled.extend(&next)?;
         }
-        let root = settled.root(payable.count).context("the engine has not come as far as the attesters")?;
-        ensure!(root == payable.withdrawals_root, "the attesters have signed other withdrawals than this engine has");
+        let root = settled.root(payable.count);
+        ensure!(
+            root == Some(payable.withdrawals_root),
+            "the attesters have signed other withdrawals than this engine has"
+        );
         Ok(settled.prove(number, payable.count))
     }
 }

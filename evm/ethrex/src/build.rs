@@ -27,12 +27,13 @@ use ethrex_trie::NodeRef;
 use ethrex_vm::{BlockExecutionResult, EvmError, backends::levm::LEVM};
 use rayon::prelude::*;
 use tidewater_evm::{
-    block::OPEN_RULES,
+    block::{OPEN_RULES, TRUE_GAS_RULES},
     withdrawals::{self, WITHDRAWAL_RULES},
 };
 
 use crate::{
-    notes::{note_rules, note_skipped},
+    fees::base_fee_after,
+    notes::{next_base_fee, note_next_base_fee, note_rules, note_skipped},
     preload::load_path,
 };
 
@@ -53,6 +54,8 @@ pub struct Builder {
     /// The accounts that may have changed since this was last emptied.
     pub touched: HashSet<Address>,
     rules: u32,
+    /// The base fee that Ethereum's rule gives.
+    fee_by_gas: Option<u64>,
     /// By the sender and the nonce that they wait for.
     waiting: HashMap<(Address, u64), Vec<MempoolTransaction>>,
     skipped: Vec<H256>,
@@ -83,7 +86,9 @@ impl Builder {
             elasticity_multiplier: ELASTICITY_MULTIPLIER,
             gas_ceil: parent.gas_limit,
         };
-        let empty = create_payload(&args, store, given.extra_data)?;
+        let mut empty = create_payload(&args, store, given.extra_data)?;
+        let fee_by_gas = empty.header.base_fee_per_gas;
+        empty.header.base_fee_per_gas = next_base_fee(given.parent_hash, store)?.or(fee_by_gas);
         let mut block = PayloadBuildContext::new(empty, store, &BlockchainType::L1)?;
         block.vm.db.accessed_accounts = Some(Default::default());
         // The root is the hash of the slot's last fragment. So it is stored at the close, where no transaction can read it.
@@ -92,7 +97,7 @@ impl Builder {
         block.vm.apply_system_calls(&known)?;
         let (touched, waiting, skipped) = Default::default();
         let state_root = store.open_state_trie(parent.state_root)?.root;
-        let mut builder = Builder { parent, block, touched, rules, waiting, skipped, state_root };
+        let mut builder = Builder { parent, block, touched, rules, fee_by_gas, waiting, skipped, state_root };
         builder.install(contract).map_err(EvmError::from)?;
         Ok(builder)
     }
@@ -144,7 +149,7 @@ impl Builder {
         let mut tried = 0;
         for transaction in forced {
             if let Some(transaction) = transaction {
-                let may_overrun = self.gas_used() < self.block.payload.header.gas_limit / 2;
+                let may_overrun = self.load() < self.block.payload.header.gas_limit / 2;
                 if !self.has_room(&transaction, may_overrun) && self.is_valid(&transaction)? {
                     break;
                 }
@@ -231,8 +236,8 @@ impl Builder {
         Ok(true)
     }
 
-    /// The base fee follows this. A block that is over half full by size counts as having used that share of its gas.
-    fn gas_used(&self) -> u64 {
+    /// The base fee follows this: the gas used, up to the limit. A block that is over half full by size counts that share of it.
+    fn load(&self) -> u64 {
         let (size, limit) = (self.block.payload_size, self.block.payload.header.gas_limit);
         let by_size = (u128::from(limit) * u128::from(size) / u128::from(MAX_RLP_BLOCK_SIZE)) as u64;
         self.block.gas_used().max(if self.rules >= OPEN_RULES && by_size > limit / 2 { by_size } else { 0 })
@@ -240,7 +245,7 @@ impl Builder {
 
     /// Stores the block. The next one waits for this, so nothing is executed again, and the roots are made side by side.
     pub fn close(mut self, extra_data: Bytes, root: H256, blockchain: &Blockchain) -> Result<BlockHeader, ChainError> {
-        let (store, gas_used, block) = (blockchain.store(), self.gas_used(), &mut self.block);
+        let (store, load, block) = (blockchain.store(), self.load(), &mut self.block);
         (block.payload.header.extra_data, block.payload.header.parent_beacon_block_root) = (extra_data, Some(root));
         if self.rules >= OPEN_RULES {
             LEVM::beacon_root_contract_call(&block.payload.header, &mut block.vm.db, VMType::L1, &NativeCrypto)?;
@@ -263,18 +268,27 @@ impl Builder {
         let tries = tries?;
         // Freeing it takes milliseconds.
         rayon::spawn(|| drop(state));
+        let by_receipts = receipts.last().map_or(0, |last| last.cumulative_gas_used);
+        let gas_used = if self.rules >= TRUE_GAS_RULES { by_receipts } else { load };
+        let base_fee_per_gas = block.header.base_fee_per_gas;
+        // Ethrex's check knows only Ethereum's rules for these two fields, so they get their values after it.
         block.header = BlockHeader {
             state_root: tries.state_trie_hash,
             transactions_root,
             receipts_root,
             logs_bloom,
-            gas_used,
+            gas_used: load,
+            base_fee_per_gas: self.fee_by_gas,
             requests_hash: requests.map(|requests| compute_requests_hash(&requests)),
             ..block.header
         };
         validate_block_pre_execution(&block, &self.parent, &store.get_chain_config(), ELASTICITY_MULTIPLIER)?;
+        block.header = BlockHeader { hash: Default::default(), gas_used, base_fee_per_gas, ..block.header };
 
         let (hash, header) = (block.hash(), block.header.clone());
+        if load != gas_used {
+            note_next_base_fee(hash, base_fee_after(&header, load), store)?;
+        }
         self.skipped.extend(self.waiting.into_values().flatten().map(|left| left.hash(&NativeCrypto)));
         note_skipped(&self.skipped, header.number, store)?;
         note_rules(hash, self.rules, store)?;

@@ -9,16 +9,29 @@ use ethrex_storage::Store;
 use serde_json::{Value, json};
 
 use crate::{
+    fees::next_base_fee,
+    notes,
     reads::{param, quantity},
     view::lost_block,
 };
 
 /// Takes a transaction or a block. The `gasPrice` of one that has run is what it paid, and ethrex gives its cap. One
 /// that names no chain has no `chainId`, and ethrex gives 0.
-pub fn transactions(answer: Value, store: &Store) -> Result<Value, RpcErr> {
+pub fn transactions(mut answer: Value, store: &Store) -> Result<Value, RpcErr> {
     let Some(hash) = answer.get("blockHash").or(answer.get("hash")) else { return Ok(answer) };
     let block = store.get_block_header_by_hash(serde_json::from_value(hash.clone())?)?.ok_or_else(lost_block)?;
+    if answer.get("blockHash").is_none() {
+        add_next_base_fee(&mut answer, &block, store)?;
+    }
     in_block(answer, &block)
+}
+
+/// Adds a field to a block whose gas does not tell the next one's base fee.
+pub fn add_next_base_fee(answer: &mut Value, block: &BlockHeader, store: &Store) -> Result<(), RpcErr> {
+    if let Some(fee) = notes::next_base_fee(block.hash(), store)? {
+        answer["nextBaseFeePerGas"] = quantity(fee);
+    }
+    Ok(())
 }
 
 pub fn in_block(mut answer: Value, block: &BlockHeader) -> Result<Value, RpcErr> {
@@ -46,6 +59,10 @@ pub async fn fee_history(mut call: RpcRequest, context: &RpcApiContext) -> Resul
         history["oldestBlock"] = quantity(0);
     }
     let oldest = history["oldestBlock"].clone();
+    if let Some([fees @ .., _, next]) = history["baseFeePerGas"].as_array_mut().map(Vec::as_mut_slice) {
+        let newest = context.storage.get_block_header(number(&oldest)? + fees.len() as u64)?.ok_or_else(lost_block)?;
+        *next = quantity(next_base_fee(&newest, &context.storage)?);
+    }
     for (later, reward) in (0..).zip(history["reward"].as_array_mut().into_iter().flatten()) {
         *reward = rewards(number(&oldest)? + later, &percentiles, &context.storage).await?;
     }

@@ -1,6 +1,8 @@
 //! Filters. One for logs gives each once, and again as `removed` if a rewind undoes its block. One for blocks gives the hash of
 //! each that becomes part of the chain.
 //!
+//! A poll does not say what its wallet has seen, so only the engine that made a filter can give each log once.
+//!
 //! Ethrex's own remember a number, read that block again at each poll, and see no rewind.
 
 mod folder;
@@ -33,10 +35,15 @@ const FILTER_BYTES: usize = 2 << 10;
 const QUIET_BLOCKS: u64 = 1_000;
 /// For one poll.
 const MAX_HASHES: u64 = 10_000;
+/// For so many blocks, other engines tell a filter's wallet to ask again, which takes it to the filter's own engine if a balancer
+/// is in between. After that they call the filter lost, since its engine may be gone, and the wallet makes a new one.
+const ELSEWHERE_BLOCKS: u32 = 30;
 
 pub struct Filters {
     all: Mutex<HashMap<U256, Installed>>,
     folder: Folder,
+    /// An id has these 32 bits, 32 of the number of the head when it was made, and 64 random ones.
+    mark: u32,
 }
 
 struct Installed {
@@ -71,10 +78,10 @@ impl Installed {
 }
 
 impl Filters {
-    pub fn open(path: PathBuf) -> io::Result<Filters> {
+    pub fn open(path: PathBuf, mark: u32) -> io::Result<Filters> {
         let (folder, stored) = Folder::open(path)?;
         let all = stored.into_iter().map(|(id, filter)| (id, Installed::new(Filter { is_restored: true, ..filter })));
-        Ok(Filters { all: Mutex::new(all.collect()), folder })
+        Ok(Filters { all: Mutex::new(all.collect()), folder, mark })
     }
 
     /// Takes the criteria, and for how many seconds polls have been able to come.
@@ -88,7 +95,8 @@ impl Filters {
         if all.values().map(|each| each.bytes).sum::<usize>() + installed.bytes > ROOM_BYTES {
             return Err(RpcErr::Internal("too many filters are installed".into()));
         }
-        let id = U256::from_big_endian(&H256::random()[..16]);
+        let made = context.storage.get_latest_block_number().await? as u32;
+        let id = U256::from_big_endian(&[&self.mark.to_be_bytes(), &made.to_be_bytes(), &H256::random()[..8]].concat());
         self.save(id, &filter)?;
         all.insert(id, installed);
         Ok(json!(id))
@@ -104,7 +112,9 @@ impl Filters {
             installed.polled = Instant::now();
             installed.filter.clone()
         });
-        let (mut filter, store) = (filter.ok_or_else(not_found)?.lock_owned().await, &context.storage);
+        let store = &context.storage;
+        let Some(filter) = filter else { return Err(self.unknown(id(call)?, store.get_latest_block_number().await?)) };
+        let mut filter = filter.lock_owned().await;
         let (number, hash) = filter.seen;
         if filter.is_restored && view.read(|| store.get_latest_block_number()).await? < number {
             return Ok(json!([]));
@@ -120,6 +130,15 @@ impl Filters {
         }
         *filter = moved;
         Ok(logs.into())
+    }
+
+    /// Viem repeats a call at once after an internal error, and makes a new filter after "not found".
+    fn unknown(&self, id: U256, head: u64) -> RpcErr {
+        let [mark, made] = [96, 64].map(|shift| (id >> shift).low_u32());
+        match mark != self.mark && mark != 0 && made.abs_diff(head as u32) < ELSEWHERE_BLOCKS {
+            true => RpcErr::Internal("another adapter has this filter; ask again".into()),
+            false => not_found(),
+        }
     }
 
     fn save(&self, id: U256, filter: &Filter) -> Result<(), RpcErr> {

@@ -78,7 +78,8 @@ async fn main() -> Result<()> {
         chain::open(&dir, genesis, &contract).await.with_context(|| format!("cannot open {}", dir.display()))?;
     let secret = secret::load_or_create(&jwt_secret)
         .with_context(|| format!("cannot use the secret {}", jwt_secret.display()))?;
-    let filters = filters::Filters::open(dir.join("filters")).context("cannot read the stored filters")?;
+    let filters = filters::Filters::open(dir.join("filters"), notes::own_mark(&store)?)
+        .context("cannot read the stored filters")?;
     let router = server::router(context::without_peers(store, blockchain)?, open::Open::new(contract), filters, secret);
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     println!("http://{}", listener.local_addr()?);

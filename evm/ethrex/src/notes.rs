@@ -1,17 +1,30 @@
 //! What is needed later and is in no block. It lies in ethrex's store, so it is written in order with the blocks.
 
+use alloy_primitives::{Bytes, keccak256};
 use ethrex_common::H256;
 use ethrex_rpc::{RpcErr, utils::RpcRequest};
 use ethrex_storage::{Store, api::tables::MISC_VALUES, error::StoreError};
 use serde_json::{Value, json};
 
-use crate::reads::quantity;
+use crate::{reads::quantity, view::head};
 
 const DEPOSITS_KEY: &[u8] = b"tidewater/deposits";
 /// The last block whose skips are not noted. Release 0.4.0 noted none.
 const UNNOTED_KEY: &[u8] = b"tidewater/unnoted";
+const MARK_KEY: &[u8] = b"tidewater/mark";
 /// Junk is free, so only the first of the blocks that skip a transaction are noted, and the last.
 const MAX_SKIPS: usize = 16;
+
+fn number_at(key: Vec<u8>, store: &Store) -> Result<Option<u64>, StoreError> {
+    Ok(store.read(MISC_VALUES, key)?.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes))
+}
+
+/// A random number that tells this engine from others.
+pub fn own_mark(store: &Store) -> Result<u32, StoreError> {
+    let mark = number_at(MARK_KEY.into(), store)?.unwrap_or_else(|| H256::random().to_low_u64_be());
+    store.write(MISC_VALUES, MARK_KEY.into(), mark.to_le_bytes().into())?;
+    Ok(mark as u32)
+}
 
 fn skipped_key(transaction: H256) -> Vec<u8> {
     [b"tidewater/skips/", transaction.as_bytes()].concat()
@@ -44,22 +57,51 @@ pub fn rules_of(block: H256, store: &Store) -> Result<u32, StoreError> {
     Ok(noted.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes))
 }
 
+fn fee_key(block: H256) -> Vec<u8> {
+    [b"tidewater/fee/", block.as_bytes()].concat()
+}
+
+pub fn note_next_base_fee(block: H256, fee: u64, store: &Store) -> Result<(), StoreError> {
+    store.write(MISC_VALUES, fee_key(block), fee.to_le_bytes().into())
+}
+
+/// The base fee after a block, if that does not follow from its header.
+pub fn next_base_fee(block: H256, store: &Store) -> Result<Option<u64>, StoreError> {
+    number_at(fee_key(block), store)
+}
+
+fn forced_key(transaction: &[u8]) -> Vec<u8> {
+    [b"tidewater/forced/", transaction].concat()
+}
+
 fn deferred_key(block: H256) -> Vec<u8> {
     [b"tidewater/deferred/", block.as_bytes()].concat()
 }
 
-/// `tw_noteDeferred`: takes a block's hash, and the number of the first message that it has had no room for.
+/// `tw_noteDeferred`: takes a block's hash, the number of the first message that it has had no room for, and the numbers and
+/// transactions of its own messages from there on.
 pub fn note_deferred(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
-    let (block, message): (H256, u64) = serde_json::from_value(json!(call.params))?;
-    store.write(MISC_VALUES, deferred_key(block), message.to_le_bytes().into())?;
+    let (block, first, new): (H256, u64, Vec<(u64, Bytes)>) = serde_json::from_value(json!(call.params))?;
+    let note =
+        |(number, raw): &(u64, Bytes)| (forced_key(&keccak256(raw).0), [&number.to_le_bytes(), &raw[..]].concat());
+    let notes = new.iter().map(note).chain([(deferred_key(block), first.to_le_bytes().into())]);
+    store.write_batch(MISC_VALUES, notes.collect())?;
     Ok(Value::Null)
 }
 
 /// `tw_deferredBy`.
 pub fn deferred_by(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
     let [block]: [H256; 1] = serde_json::from_value(json!(call.params))?;
-    let noted = store.read(MISC_VALUES, deferred_key(block))?;
-    Ok(json!(noted.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes)))
+    Ok(json!(number_at(deferred_key(block), store)?))
+}
+
+/// `tw_deferredTransaction`: the bytes of a forced transaction that no block up to the head has had room for.
+pub async fn deferred_transaction(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let [hash]: [H256; 1] = serde_json::from_value(json!(call.params))?;
+    let Some(first) = number_at(deferred_key(head(store).await?.hash()), store)? else { return Ok(Value::Null) };
+    let noted = store.read(MISC_VALUES, forced_key(hash.as_bytes()))?.unwrap_or_default();
+    let waiting = noted.split_first_chunk().filter(|(number, _)| u64::from_le_bytes(**number) >= first);
+    Ok(json!(waiting.map(|(_, raw)| Bytes::copy_from_slice(raw))))
 }
 
 /// `tw_skippedBy`: the numbers of the blocks that skipped a transaction. A rewind may have replaced some.
@@ -82,8 +124,7 @@ pub async fn offered_to(call: &RpcRequest, store: &Store) -> Result<Value, RpcEr
 
 /// `tw_unnotedThrough`.
 pub fn unnoted_through(store: &Store) -> Result<Option<u64>, StoreError> {
-    let noted = store.read(MISC_VALUES, UNNOTED_KEY.into())?;
-    Ok(noted.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes))
+    number_at(UNNOTED_KEY.into(), store)
 }
 
 pub fn set_unnoted_through(block: u64, store: &Store) -> Result<(), StoreError> {

@@ -22,6 +22,7 @@ use tidewater_evm::{
 
 use crate::{
     build::{Builder, Offer},
+    correct::add_next_base_fee,
     receipts::Receipts,
     shown::Shown,
     view::{View, head},
@@ -130,6 +131,7 @@ impl Open {
         receipts.keep(header.hash(), self.shown.lock().as_ref().expect("it is set with the builder").ran.clone());
         let mut answer = json!(header);
         answer["hash"] = json!(header.hash());
+        add_next_base_fee(&mut answer, &header, &context.storage)?;
         Ok(answer)
     }
 

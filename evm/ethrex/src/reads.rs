@@ -38,7 +38,7 @@ pub async fn read(
         "eth_getTransactionByHash" => correct::transactions(map_http_requests(&call, context.clone()).await?, store)?,
         "eth_maxPriorityFeePerGas" => quantity(fees::TIP),
         "net_peerCount" => quantity(0),
-        "eth_gasPrice" => quantity(fees::gas_price(&head)),
+        "eth_gasPrice" => quantity(fees::gas_price(&head, store).map_err(RpcErr::from)?),
         "eth_feeHistory" => {
             pin(param(&mut call, 1)?, store).await?;
             correct::fee_history(call, context).await?
@@ -71,12 +71,15 @@ async fn of_state(
     *name = quantity(block.number);
     let ask = |shown: Option<Arc<Shown>>, seen: &BlockHeader| {
         let is_open = shown.is_some();
-        in_state(&call, &State::new(store, &block, shown)?, seen.clone(), is_open)
+        in_state(&call, &State::new(store, &block, shown)?, seen.clone(), is_pending, is_open)
     };
-    let next = shown.as_ref().map_or_else(|| next_block(&block), |shown| shown.header.clone());
-    let answer = match shown.filter(|shown| is_newest && !shown.ran.is_empty()) {
+    let next = || match &shown {
+        Some(shown) => Ok::<_, RpcErr>(shown.header.clone()),
+        None => Ok(next_block(&block, fees::next_base_fee(&block, store)?)),
+    };
+    let answer = match shown.clone().filter(|shown| is_newest && !shown.ran.is_empty()) {
         _ if call.method == "eth_getProof" => map_http_requests(&call, context.clone()).await,
-        None if is_pending => ask(None, &next),
+        None if is_pending => next().and_then(|next| ask(None, &next)),
         None => ask(None, &block),
         Some(shown) if is_pending => ask(Some(shown.clone()), &shown.header),
         Some(shown) => {
@@ -104,9 +107,16 @@ async fn check_kept(block: &BlockHeader, store: &Store) -> Result<(), RpcErr> {
 
 /// A call sees the number, the time and the fees of `block`. If that is open, gas must suit the next one too: it may close
 /// before a transaction reaches it, and a block's first call of a contract often costs more.
-fn in_state(call: &RpcRequest, state: &State, block: BlockHeader, is_open: bool) -> Result<Value, RpcErr> {
+fn in_state(
+    call: &RpcRequest,
+    state: &State,
+    block: BlockHeader,
+    is_pending: bool,
+    is_open: bool,
+) -> Result<Value, RpcErr> {
     let account = |address| Ok::<_, RpcErr>(state.account(Address::deserialize(address)?)?);
     let trial = |asked, block| Deserialize::deserialize(asked).map(|call| Trial { call, state, block });
+    let following = || next_block(&block, fees::base_fee_after(&block, block.gas_used));
     match (call.method.as_str(), call.params.as_deref().unwrap_or_default()) {
         ("eth_getAccount", [address, _]) => {
             account(address).map(|found| json!({ "nonce": quantity(found.nonce), "balance": found.balance }))
@@ -122,14 +132,19 @@ fn in_state(call: &RpcRequest, state: &State, block: BlockHeader, is_open: bool)
                 &state.get_storage_slot(Address::deserialize(address)?, key)?.unwrap_or_default()
             )))
         }
-        ("eth_call", [asked, _]) => trial(asked, block)?.output(),
+        ("eth_call", [asked, _]) => trial(asked, block.clone())?.output(),
         ("eth_createAccessList", [asked, _]) => match trial(asked, block.clone())?.access_list()? {
-            passed if is_open && passed.get("error").is_none() => trial(asked, next_block(&block))?.access_list(),
+            passed if is_open && passed.get("error").is_none() => trial(asked, following())?.access_list(),
             answer => Ok(answer),
         },
         ("eth_estimateGas", [asked, _]) => {
-            let gas = trial(asked, block.clone())?.estimate()?;
-            Ok(quantity(if is_open { trial(asked, next_block(&block))?.estimate()?.max(gas) } else { gas }))
+            let mut last = trial(asked, block.clone())?;
+            let mut gas = last.estimate()?;
+            if is_open {
+                last = trial(asked, following())?;
+                gas = gas.max(last.estimate()?);
+            }
+            Ok(quantity(if is_pending { last.allow_for_delay(gas) } else { gas }))
         }
         _ => Err(RpcErr::BadParams("too many arguments; overrides are not supported".into())),
     }

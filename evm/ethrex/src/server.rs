@@ -87,6 +87,7 @@ async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
         "tw_keepDeposits" => written(notes::keep_deposits(&call, store), store),
         "tw_noteDeferred" => written(notes::note_deferred(&call, store), store),
         "tw_deferredBy" => notes::deferred_by(&call, store),
+        "tw_deferredTransaction" => view.read(|| notes::deferred_transaction(&call, store)).await,
         "tw_keptDeposits" => notes::kept_deposits(store),
         "tw_unnotedThrough" => notes::unnoted_through(store).map(Value::from).map_err(RpcErr::from),
         "tw_noteEarlier" => written(notes::note_earlier(&call, store).await, store),

@@ -33,7 +33,7 @@ use ethrex_rpc::RpcErr;
 use ethrex_vm::{Evm, EvmError, ExecutionResult, VmDatabase};
 use serde_json::{Value, json};
 
-use crate::{fees::next_base_fee, reads::quantity, shown::State};
+use crate::{reads::quantity, shown::State};
 
 /// The most that a call gets, which bounds its time and its memory. Geth's is the same.
 const MAX_CALL_GAS: u64 = 50_000_000;
@@ -44,13 +44,15 @@ const ESTIMATE_PARTS: u64 = 64;
 const ESTIMATE_TIME: Duration = Duration::from_secs(2);
 /// A block is one of Tidewater's slots.
 const BLOCK_SECONDS: u64 = 2;
+/// Each slot with no leader puts off the next block's time, and a leader can die after an estimate. Gas allows for so many.
+const SKIPPED_SLOTS: u64 = 5;
 
 /// The block after `head`, as far as it can be foreseen. It comes later if a slot has no leader.
-pub fn next_block(head: &BlockHeader) -> BlockHeader {
+pub fn next_block(head: &BlockHeader, base_fee: u64) -> BlockHeader {
     BlockHeader {
         number: head.number + 1,
         timestamp: head.timestamp + BLOCK_SECONDS,
-        base_fee_per_gas: Some(next_base_fee(head)),
+        base_fee_per_gas: Some(base_fee),
         ..head.clone()
     }
 }
@@ -81,6 +83,13 @@ impl Trial<'_> {
             next = too_little.midpoint(enough).min(2 * too_little);
         }
         Ok(enough)
+    }
+
+    /// What is enough even if the block comes late, where `gas` is enough on time. A call that would then fail anyway, as for
+    /// a deadline, gets no more.
+    pub fn allow_for_delay(mut self, gas: u64) -> u64 {
+        self.block.timestamp += SKIPPED_SLOTS * BLOCK_SECONDS;
+        if self.succeed(gas).is_ok() { gas } else { self.estimate().map_or(gas, |late| late.max(gas)) }
     }
 
     pub fn access_list(mut self) -> Result<Value, RpcErr> {

@@ -114,15 +114,19 @@ async fn from_version_7_on_a_block_cannot_read_its_own_root() {
 #[tokio::test]
 async fn from_version_7_on_a_block_that_is_full_by_size_raises_the_base_fee() {
     let large = |nonce| TxEip1559 { gas_limit: 2_000_000, input: vec![0; 130_000].into(), ..payment(PAYEE, nonce) };
-    for (rules, count, rises) in [(OPEN_RULES - 1, 60, false), (OPEN_RULES, 60, true), (OPEN_RULES, 30, false)] {
+    for (rules, count, rises) in [(6, 60, false), (7, 60, true), (7, 30, false), (8, 60, true), (8, 30, false)] {
         let mut ethrex = engine(rules).await;
         ethrex.execute(&Vec::from_iter((0..count).map(|nonce| FIRST.sign(large(nonce))))).await;
         let full = ethrex.head.clone();
+        assert_eq!(ethrex.engine.block(1.into()).await.unwrap(), full);
+        let history: Value = ethrex.engine.call("eth_feeHistory", ("0x2", "latest", [50])).await.unwrap();
         ethrex.execute(&[]).await;
         assert_eq!(ethrex.head.base_fee_per_gas, full.next_base_fee());
+        assert_eq!(history["baseFeePerGas"][2], serde_json::json!(U64::from(full.next_base_fee())));
         assert_eq!(full.next_base_fee() > full.base_fee_per_gas, rises);
         let receipts: Vec<Value> = ethrex.engine.call("eth_getBlockReceipts", ["0x1"]).await.unwrap();
-        assert_eq!(receipts.last().unwrap()["cumulativeGasUsed"] != serde_json::json!(U64::from(full.gas_used)), rises);
+        let is_true = receipts.last().unwrap()["cumulativeGasUsed"] == serde_json::json!(U64::from(full.gas_used));
+        assert_eq!(is_true, rules >= 8 || !rises, "gasUsed under version {rules}");
         assert_restarts(ethrex).await;
     }
 }

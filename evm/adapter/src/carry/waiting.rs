@@ -16,7 +16,7 @@ pub const WAITING_RULES: u32 = 6;
 /// How many blocks are offered each, its own included.
 pub const WAITING_BLOCKS: u64 = 10;
 /// How much of one slot can wait. Junk is free, and the engine must look at it in each of those blocks.
-pub const WAITING_BYTES: usize = 1 << 20;
+const WAITING_BYTES: usize = 1 << 20;
 /// An entry asks to wait by the top 16 bits of its Tidewater nonce. Its payload must stay the bare transaction, whose hash
 /// wallets check.
 const MARK: u64 = 0xea71;

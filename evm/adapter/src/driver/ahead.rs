@@ -13,7 +13,10 @@ use tokio::{
 };
 use tracing::warn;
 
-use crate::{chain::Offer, pool::Pool};
+use crate::{
+    chain::Offer,
+    pool::{Mark, Pool},
+};
 
 /// Each is some seconds of a log that the engine can only just keep up with.
 const MAX_EVENTS: usize = 4_096;
@@ -75,8 +78,9 @@ async fn read(
         let batches = batches.fetch_add(count, SeqCst) + count;
         pool.read(&offers).await?;
         match &event {
-            Event::Fragment { time_ms, entries, .. } => {
-                pool.pass_time(*time_ms);
+            Event::Fragment { time_ms, first_index, entries, .. } => {
+                let length = first_index + entries.len() as u64;
+                pool.recency.pass(Mark { position: cursor.position(), length, time_ms: *time_ms });
                 bytes = entries.bytes().len().min(MAX_BYTES);
             }
             Event::Rewind { .. } => pool.rewind(Some(cursor)),

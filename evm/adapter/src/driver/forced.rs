@@ -24,9 +24,7 @@ impl Run<'_> {
         while next < end {
             let messages = self.messages_from(next).await?;
             next += messages.len() as u64;
-            let forced = messages.iter().filter(|message| decode(&message.payload, chain_id).is_ok());
-            let (numbers, raws): (Vec<u64>, Vec<Bytes>) =
-                forced.map(|message| (message.number, Bytes::copy_from_slice(&message.payload))).unzip();
+            let (numbers, raws): (Vec<u64>, Vec<Bytes>) = transactions_in(messages, chain_id).unzip();
             if raws.is_empty() {
                 continue;
             }
@@ -48,6 +46,15 @@ impl Run<'_> {
         let slots = self.chain.drafts().map(|draft| &draft.messages).chain([&self.final_messages]);
         slots.filter_map(|messages| rest_from(messages, number)).next().context("the log lacks a deferred message")
     }
+}
+
+/// The payloads that are Ethereum transactions, with their messages' numbers.
+pub(super) fn transactions_in<'a>(
+    messages: impl IntoIterator<Item = &'a QueuedMessage>,
+    chain_id: u64,
+) -> impl Iterator<Item = (u64, Bytes)> {
+    let forced = messages.into_iter().filter(move |message| decode(&message.payload, chain_id).is_ok());
+    forced.map(|message| (message.number, Bytes::copy_from_slice(&message.payload)))
 }
 
 fn rest_from(messages: &[QueuedMessage], number: u64) -> Option<&[QueuedMessage]> {

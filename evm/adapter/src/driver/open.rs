@@ -7,7 +7,10 @@ use anyhow::{Context, Result};
 use tidewater_client::Cursor;
 use tracing::debug;
 
-use super::{Run, forced::FORCED_RULES};
+use super::{
+    Run,
+    forced::{FORCED_RULES, transactions_in},
+};
 use crate::{
     block::{OPEN_RULES, Origin},
     carry::waiting_in,
@@ -60,9 +63,11 @@ impl Run<'_> {
         self.execute(origin.clone(), last).await?;
         let Open { id, offered, ran, deferred } = self.open.take().context("no block is open")?;
         let block = engine.close(id, &origin).await?;
-        if let Some(message) = deferred {
+        if let Some(first) = deferred {
+            let own = self.chain.draft.messages.iter().filter(|message| message.number >= first);
+            let new = Vec::from_iter(transactions_in(own, self.driver.chain_id));
             // Before the block becomes the head, which a restart goes on from.
-            engine.note_deferred(block.hash, message).await?;
+            engine.note_deferred(block.hash, first, &new).await?;
         }
         carry.deferred = deferred;
         debug!(number, slot = %self.chain.draft.slot, offered, ran = ran.len(), "closed a block");

@@ -3,6 +3,8 @@
 //! This follows from the log's last [`PENDING_BLOCKS`] blocks, so every adapter comes to the same, also after a restart.
 //! An adapter adds only the entries that it has sent and not yet read back.
 
+mod kept;
+
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
@@ -13,6 +15,7 @@ use tidewater_client::{Cursor, Transaction};
 use tidewater_rules::{PublicKey, Slot};
 use tokio::sync::{OwnedSemaphorePermit, SetOnce};
 
+use self::kept::KeptRoom;
 use super::{Account, queue::MAX_AHEAD, states::State};
 use crate::{
     block::Block,
@@ -29,9 +32,6 @@ pub const RESEND_BLOCKS: u64 = 60;
 pub const PENDING_BLOCKS: u64 = RESEND_BLOCKS + 30;
 /// For so many blocks, the other adapters leave a skipped transaction to the one that sent it.
 const OWNERS_BLOCKS: u64 = 2;
-/// For all that are kept. Each counts as its size and [`TASK_BYTES`].
-const KEPT_BYTES: usize = 256 << 20;
-const TASK_BYTES: usize = 4 << 10;
 /// With these as the top 16 bits of its Tidewater nonce, an entry asks all adapters to send its transaction again if it is
 /// skipped. So does one that waits. No block depends on this.
 const KEEP_MARK: u64 = 0xea72;
@@ -66,8 +66,8 @@ pub struct Held {
     pub was_skipped: bool,
     /// For how many more blocks a final entry of it waits in the log.
     waits_for: u64,
-    /// Dropped when it waits no longer.
-    pub waiting_room: Vec<OwnedSemaphorePermit>,
+    /// What it has taken each time that this adapter saved it before its turn.
+    pub ahead_room: Vec<OwnedSemaphorePermit>,
     pub is_being_resent: bool,
 }
 
@@ -163,10 +163,6 @@ impl Held {
     pub fn has_entry(&self) -> bool {
         self.places.iter().any(|place| place.entry.is_some())
     }
-
-    fn bytes(&self) -> usize {
-        self.signed.raw.len() + TASK_BYTES
-    }
 }
 
 impl Backlog {
@@ -188,6 +184,11 @@ impl Backlog {
         let nonce = signed.claim.nonce;
         let same = self.of(signed.from, nonce).take_while(move |held| held.signed.claim.nonce == nonce);
         same.filter(|held| held.signed.hash != signed.hash)
+    }
+
+    /// An account's part of the room for what is saved before its turn.
+    pub fn ahead_bytes(&self, from: Address) -> usize {
+        self.of(from, 0).flat_map(|held| &held.ahead_room).map(OwnedSemaphorePermit::num_permits).sum()
     }
 
     pub fn count(&self) -> usize {
@@ -212,7 +213,7 @@ impl Backlog {
             skipped: None,
             was_skipped: false,
             waits_for: 0,
-            waiting_room: Vec::new(),
+            ahead_room: Vec::new(),
             is_being_resent: false,
         })
     }
@@ -323,11 +324,13 @@ impl Backlog {
         let passed = header.number - self.final_block();
         self.last_final = Some((header.number, block.slot));
         let waiting: HashSet<B256> = carry::waiting_in(block).map(|(_, offer)| offer.hash).collect();
-        let (mut used, mut closed, mut kept_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut used, mut closed, mut room) = (Vec::new(), Vec::new(), KeptRoom::default());
         // Those that wait in the log before the entry at hand. One that cannot pay is not kept, but may yet be paid and run.
         let mut ahead = HashSet::new();
         // Those that the next block could not run, and those of them that have missed their turn or fit no block.
         let (mut stuck, mut passed_over) = (HashSet::new(), HashSet::new());
+        // The account at hand, and the nonce that follows its skipped transactions with no gap.
+        let mut in_turn = None;
         for held in self.held.values_mut() {
             let Signed { from, hash, claim, .. } = *held.signed;
             if states.get(&from).is_some_and(|state| state.nonce > claim.nonce) {
@@ -349,16 +352,24 @@ impl Backlog {
                 if waiting.contains(&hash) { WAITING_BLOCKS - 1 } else { held.waits_for.saturating_sub(passed) };
             held.skipped.iter_mut().for_each(|skipped| skipped.age += passed);
             held.skipped.take_if(|skipped| !is_sound || skipped.age >= PENDING_BLOCKS);
-            kept_bytes += held.skipped.as_ref().map_or(0, |_| held.bytes());
             let places = held.places.extract_if(.., |place| place.is_closed_by(block.slot));
-            closed.extend(places.filter(Place::asks_to_be_kept).map(|place| (hash, is_sound, place)));
+            let places = Vec::from_iter(places.filter(Place::asks_to_be_kept));
+            let is_next = |state: &State| claim.nonce == state.nonce || in_turn == Some((from, claim.nonce));
+            let is_blocked = stuck.contains(&hash) || !state.is_none_or(is_next);
+            if !is_blocked && (held.skipped.is_some() || !places.is_empty()) {
+                in_turn = Some((from, claim.next_nonce));
+            }
+            if held.skipped.is_some() {
+                room.add(&held.signed, is_blocked);
+            }
+            closed.extend(places.into_iter().map(|place| (hash, is_sound, is_blocked, place)));
         }
         used.iter().for_each(|hash| self.outdate(hash));
         closed.sort_by_key(|(.., place)| place.order());
-        for (hash, is_sound, place) in closed {
+        for (hash, is_sound, is_blocked, place) in closed {
             let is_behind = |held: &Held| self.rivals(&held.signed).any(|rival| ahead.contains(&rival.signed.hash));
             let is_wanted = place.is_owed_a_run() && is_sound && !self.get(&hash).is_some_and(is_behind);
-            let will_run = is_wanted && self.keep(&hash, &place, &stuck, &mut kept_bytes);
+            let will_run = is_wanted && self.keep(&hash, &place, &stuck, is_blocked, &mut room);
             ahead.extend(waiting.get(&hash).filter(|hash| !passed_over.contains(*hash)));
             let why = match waiting.contains(&hash) {
                 true => "another took its nonce first; it may run only if that one does not",
@@ -366,29 +377,34 @@ impl Backlog {
             };
             _ = place.ticket.set(if will_run { Ok(()) } else { Err(RpcError::unavailable(why)) });
         }
-        self.held.retain(|(.., hash), held| {
-            if !held.waits_in_log() {
-                held.waiting_room.clear();
-            }
-            held.is_in_log() || held.skipped.is_some() || self.keys.remove(hash).is_none()
-        });
+        self.held
+            .retain(|(.., hash), held| held.is_in_log() || held.skipped.is_some() || self.keys.remove(hash).is_none());
     }
 
     /// It replaces a rival that an earlier block has skipped. One that this block has skipped first, or that waits, stays.
     /// But one that is `stuck` yields to one that is not, so that a stale copy cannot push out its replacement.
-    fn keep(&mut self, hash: &B256, place: &Place, stuck: &HashSet<B256>, kept_bytes: &mut usize) -> bool {
+    fn keep(
+        &mut self,
+        hash: &B256,
+        place: &Place,
+        stuck: &HashSet<B256>,
+        is_blocked: bool,
+        room: &mut KeptRoom,
+    ) -> bool {
         let (Some(held), Some((_, entry))) = (self.get(hash), &place.entry) else { return false };
         let rivals = Vec::from_iter(self.rivals(&held.signed).filter(|rival| rival.skipped.is_some()));
-        let bytes = if held.skipped.is_some() { 0 } else { held.bytes() };
+        let is_new = held.skipped.is_none();
         let stays = |rival: &&Held| match [&rival.signed.hash, hash].map(|hash| stuck.contains(hash)) {
             [false, false] => rival.skipped_ago() == Some(0) || rival.waits_for > 0,
             [true, true] => rival.signed.claim.fee_cap >= held.signed.claim.fee_cap,
             [_, is_stuck] => is_stuck,
         };
-        if rivals.iter().any(stays) || *kept_bytes + bytes > KEPT_BYTES {
+        if rivals.iter().any(stays) || (is_new && !room.fits(&held.signed, is_blocked)) {
             return false;
         }
-        *kept_bytes += bytes;
+        if is_new {
+            room.add(&held.signed, is_blocked);
+        }
         let replaced = Vec::from_iter(rivals.iter().map(|rival| (rival.signed.hash, None)));
         for (hash, skipped) in
             replaced.into_iter().chain([(*hash, Some(Skipped { age: 0, by: entry.fields().sender() }))])

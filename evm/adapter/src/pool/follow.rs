@@ -1,10 +1,6 @@
 //! Keeps the backlog in step with the log, and sends again what the blocks have skipped.
 
-use std::{
-    collections::HashSet,
-    mem,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::HashSet, mem, sync::Arc};
 
 use alloy_primitives::{Address, B256, Bytes};
 use anyhow::Result;
@@ -63,23 +59,10 @@ impl Pool {
         Ok(())
     }
 
-    /// All entries up to a fragment with this time have been read. Before version 5 of the rules, fragments have none.
-    pub fn pass_time(&self, time_ms: u64) {
-        self.log_time_ms.send_replace(if time_ms == 0 { u64::MAX } else { time_ms });
-        self.log_age_ms.store(if time_ms == 0 { 0 } else { unix_ms() as i64 - time_ms as i64 }, Relaxed);
-    }
-
-    /// How old the last fragment was when it came, by this machine's clock.
-    pub fn log_age(&self) -> f64 {
-        self.log_age_ms.load(Relaxed) as f64 / 1000.0
-    }
-
-    /// Waits for a fragment that was signed after this call. All that was saved before the call, through any adapter, lies
-    /// before that. On an idle chain, a follower gets one every 100 ms.
+    /// Waits until the backlog has all that was saved before this call, through any adapter.
     pub async fn catch_up(&self, deadline: Instant) -> Result<(), RpcError> {
-        let (now, mut times) = (unix_ms(), self.log_time_ms.subscribe());
         let late = |_| RpcError::unavailable("the adapter has not caught up with the log, or its clock is ahead");
-        timeout_at(deadline, times.wait_for(|time_ms| *time_ms > now)).await.map(drop).map_err(late)
+        timeout_at(deadline, self.recency.catch_up()).await.map_err(late)
     }
 
     /// Waits until the engine has been offered all that was saved before this call. Any of it can use any account's nonce.
@@ -89,7 +72,7 @@ impl Pool {
     }
 
     pub fn rewind(&self, to: Option<Cursor>) {
-        self.log_time_ms.send_replace(0);
+        self.recency.rewind();
         self.backlog.lock().rewind(to);
     }
 

@@ -57,8 +57,7 @@ async fn assert_refused(version: u32, waiting_bytes: usize) {
     }
 }
 
-/// A known issue: see docs/known-issues.md.
 #[tokio::test]
-async fn an_early_nonce_is_refused_before_version_6_and_beyond_1_mib() {
-    tokio::join!(assert_refused(WAITING_RULES - 1, 0), assert_refused(WAITING_RULES, WAITING_BYTES));
+async fn an_early_nonce_is_refused_before_version_6_and_when_the_adapter_has_no_room() {
+    tokio::join!(assert_refused(WAITING_RULES - 1, 0), assert_refused(WAITING_RULES, AHEAD_BYTES));
 }

@@ -8,9 +8,9 @@ use std::{
     time::Duration,
 };
 
-use alloy_consensus::Transaction;
+use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::BlockNumberOrTag;
-use alloy_primitives::{B256, Bytes, U64, U128, keccak256};
+use alloy_primitives::{Address, B256, Bytes, U64, U128, keccak256};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{json, value::to_raw_value};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -282,12 +282,15 @@ impl Methods {
         // While the engine is behind, so is the pool.
         self.reader.head().await?;
         // The pool comes first, since a transaction leaves it only when the engine has it.
-        let look =
-            async || Ok::<_, RpcError>((self.pool.get(&hash), self.pass("eth_getTransactionByHash", [hash]).await?));
-        let mut found = look().await?;
+        let ran = async || self.pass("eth_getTransactionByHash", [hash]).await;
+        let mut found = (self.pool.get(&hash), ran().await?);
         if matches!(found, (None, None)) {
             self.pool.catch_up(Instant::now() + PATIENCE).await?;
-            found = look().await?;
+            let pending = match self.pool.get(&hash) {
+                None => self.deferred(hash).await?,
+                held => held,
+            };
+            found = (pending, ran().await?);
         }
         let (Some((transaction, from)), None) = found else { return reply(found.1) };
         let mut fields = json!(transaction);
@@ -297,6 +300,12 @@ impl Methods {
             fields[place] = json!(null);
         }
         reply(fields)
+    }
+
+    /// A forced transaction that awaits a block with room, and its sender. The pool does not keep it, since it holds no nonce.
+    async fn deferred(&self, hash: B256) -> Result<Option<(TxEnvelope, Address)>, RpcError> {
+        let raw: Option<Bytes> = self.reader.read("tw_deferredTransaction", [hash]).await?;
+        Ok(raw.and_then(|raw| self.pool.recover(&raw).ok()).map(|(transaction, signed)| (transaction, signed.from)))
     }
 
     /// Nobody knows how many of the slots ahead are blocks, so the highest is only said to be beyond the current one.

@@ -2,7 +2,7 @@ use alloy_primitives::{Bytes, U256};
 use tidewater_client::read_genesis;
 use tidewater_rules::SecretKey;
 
-use super::*;
+use super::{kept::KEPT_BYTES, *};
 use crate::{
     carry::{WAITING_RULES, waiting_nonce},
     pool::{admission::Recent, queue::Verdict},
@@ -305,17 +305,42 @@ fn an_account_cannot_queue_without_end() {
     assert_eq!([4_095, 4_096, u64::MAX].map(code), [None, Some(-32005), Some(-32005)]);
 }
 
+/// Whether another account's transaction with this nonce is kept, after so many accounts have sent junk behind a gap.
+fn is_kept_beside_junk(accounts: u8, nonce: u64) -> bool {
+    let (mut log, raw) = (Log::default(), Bytes::from(vec![0; 128 << 10]));
+    for place in 1..=(KEPT_BYTES / raw.len()) as u64 {
+        let from = Address::with_last_byte(1 + place as u8 % accounts);
+        log.add(&Arc::new(Signed { raw: raw.clone(), from, ..*signed(place, 0) }), keeping_nonce);
+    }
+    log.add(&Arc::new(Signed { raw, ..*signed(nonce, 1) }), keeping_nonce);
+    log.pass(1, state(0, u64::MAX));
+    log.has(nonce, 1)
+}
+
+#[test]
+fn one_account_cannot_fill_the_room_for_skipped_transactions() {
+    assert!(is_kept_beside_junk(1, 0) && is_kept_beside_junk(1, 1));
+}
+
+#[test]
+fn junk_that_never_pays_leaves_room_for_a_transaction_in_its_turn() {
+    assert!(is_kept_beside_junk(100, 0));
+}
+
 #[test]
 #[should_panic(expected = "it is dropped")]
-fn one_account_cannot_fill_the_room_for_skipped_transactions() {
+fn many_accounts_cannot_fill_the_room_for_blocked_transactions() {
+    assert!(is_kept_beside_junk(100, 1), "it is dropped");
+}
+
+#[test]
+fn an_account_whose_nonces_have_no_gap_may_keep_more_than_its_share() {
     let (mut log, raw) = (Log::default(), Bytes::from(vec![0; 128 << 10]));
-    for nonce in 1..=(KEPT_BYTES / raw.len()) as u64 {
+    for nonce in (0..500).rev() {
         log.add(&Arc::new(Signed { raw: raw.clone(), ..*signed(nonce, 0) }), keeping_nonce);
     }
-    let other = Arc::new(Signed { raw, from: Address::with_last_byte(1), ..*signed(0, 1) });
-    log.add(&other, keeping_nonce);
     log.pass(1, state(0, u64::MAX));
-    assert!(log.has(0, 1), "it is dropped");
+    assert_eq!(log.backlog.count(), 500);
 }
 
 #[test]
