@@ -36,7 +36,8 @@ interface Message {
 const Order = struct({ since: amount, random: amount, signer: bytes32, nonce: amount, kind: u8, amount, payload: raw });
 const Enqueued = variants({ number: u64, nonce: amount });
 
-const leaf = (withdrawal: Withdrawal) => tagged("withdrawal", Withdrawal, Withdrawal.read(withdrawal));
+/** Its leaf in the Merkle tree of all withdrawals. */
+export const withdrawalLeaf = (withdrawal: Withdrawal) => tagged("withdrawal", Withdrawal, Withdrawal.read(withdrawal));
 
 /** False if the ledger would never pay it. An engine asks before it takes the money from its user. */
 export function isPayable({ to, amount }: Omit<Withdrawal, "number">): boolean {
@@ -47,12 +48,12 @@ export function isPayable({ to, amount }: Omit<Withdrawal, "number">): boolean {
 export function proveWithdrawal(withdrawals: readonly Withdrawal[], number: number): WithdrawalProof {
   const [withdrawal, count] = [withdrawals[number], withdrawals.length];
   check(withdrawal, `withdrawal ${number} is not among the first ${count}`);
-  return { withdrawal, count, path: new Run(count, 0, withdrawals.map(leaf), []).path(number) };
+  return { withdrawal, count, path: new Run(count, 0, withdrawals.map(withdrawalLeaf), []).path(number) };
 }
 
 /** The root of the withdrawals that a proof leads to. */
 export function rootOf({ withdrawal, count, path }: WithdrawalProof): string {
-  return rootOfRun(count, withdrawal.number, [leaf(withdrawal)], path);
+  return rootOfRun(count, withdrawal.number, [withdrawalLeaf(withdrawal)], path);
 }
 
 /** The parameters of `tw_enqueue`. */

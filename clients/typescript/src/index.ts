@@ -1,4 +1,11 @@
-export { isPayable, proveWithdrawal, type Ticket, type Withdrawal, type WithdrawalProof } from "./bridge.js";
+export {
+  isPayable,
+  proveWithdrawal,
+  type Ticket,
+  type Withdrawal,
+  withdrawalLeaf,
+  type WithdrawalProof,
+} from "./bridge.js";
 export { type CallOptions, Client, type EnqueueOptions, type SendOptions } from "./client.js";
 export { Key } from "./crypto.js";
 export {

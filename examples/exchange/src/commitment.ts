@@ -1,62 +1,76 @@
 /** The exchange's state root, under which a user can check a balance without the log. */
 
-import { createHash } from "node:crypto";
-
 import { MerkleRun } from "@tidewater/client";
 
-import type { Amount } from "./amount.js";
+import { type Balance, type Branch, EMPTY, find, rootOf, sha256, type Tree, withBalances } from "./balance-tree.js";
 import type { Exchange } from "./exchange.js";
 
-/** What an account is free to spend. */
-export interface Balance {
-  owner: string;
-  TIDE: Amount;
-  USD: Amount;
-}
+/** Before these rules the root is of a sorted list, which must be made anew for each report. Attesters must agree on the form. */
+const TREE_RULES = 8;
 
-export interface BalanceProof {
-  balance: Balance;
-  /** The account's place among all `count`, in the order of their keys. */
+/** An account's place among all `count` of a list, with its Merkle path. */
+interface Listing {
   place: number;
   count: number;
   path: string[];
-  blockHash: string;
 }
 
-const sha256 = (...parts: unknown[]) => createHash("sha256").update(JSON.stringify(parts)).digest("hex");
-const leaf = ({ owner, TIDE, USD }: Balance) => sha256("balance", owner, TIDE, USD);
-/** The block's hash stands for the rest of the state, such as the book. */
-const stateRoot = (blockHash: string, count: number, root = "") => sha256("state", blockHash, count, root);
-
-/** The state root that a proof leads to. */
-export function stateRootOf({ balance, place, count, path, blockHash }: BalanceProof): string {
-  return stateRoot(blockHash, count, new MerkleRun(count, place, [leaf(balance)], path).root);
-}
+export type BalanceProof = { balance: Balance; blockHash: string } & (Branch | Listing);
 
 /** All balances at the end of one block. */
-export class Commitment {
-  readonly stateRoot: string;
-  readonly #balances: Balance[];
-  readonly #tree?: MerkleRun;
+export interface Commitment {
+  stateRoot: string;
+  prove(owner: string): BalanceProof | undefined;
+}
 
-  constructor(
-    exchange: Exchange,
-    private readonly blockHash: string,
-  ) {
-    const owners = new Set(Object.values(exchange.balances).flatMap(({ rows }) => [...rows.keys()]));
-    const balance = (owner: string) => ({
-      owner,
-      TIDE: exchange.balance(owner, "TIDE"),
-      USD: exchange.balance(owner, "USD"),
-    });
-    this.#balances = [...owners].sort().map(balance);
-    if (owners.size > 0) this.#tree = new MerkleRun(owners.size, 0, this.#balances.map(leaf), []);
-    this.stateRoot = stateRoot(blockHash, owners.size, this.#tree?.root);
+/** The block's hash stands for the rest of the state, such as the book. */
+const stateRoot = (blockHash: string, ...balances: unknown[]) => sha256("state", blockHash, ...balances);
+const listed = ({ owner, TIDE, USD }: Balance) => sha256("balance", owner, TIDE, USD);
+
+/** The state root that a proof leads to. */
+export function stateRootOf({ balance, blockHash, ...rest }: BalanceProof): string {
+  if ("neighbours" in rest) return stateRoot(blockHash, rootOf(balance, rest));
+  return stateRoot(blockHash, rest.count, new MerkleRun(rest.count, rest.place, [listed(balance)], rest.path).root);
+}
+
+function ofTree(tree: Tree, blockHash: string): Commitment {
+  const prove = (owner: string) => {
+    const found = find(tree, owner);
+    return found && { ...found, blockHash };
+  };
+  return { stateRoot: stateRoot(blockHash, tree.hash), prove };
+}
+
+function ofList(balances: Balance[], blockHash: string): Commitment {
+  const count = balances.length;
+  const run = count > 0 ? new MerkleRun(count, 0, balances.map(listed), []) : undefined;
+  const prove = (owner: string) => {
+    const place = balances.findIndex((balance) => balance.owner === owner);
+    const balance = balances[place];
+    return balance && run && { balance, place, count, path: run.path(place), blockHash };
+  };
+  return { stateRoot: stateRoot(blockHash, count, run?.root ?? ""), prove };
+}
+
+/** Makes one commitment after another. It looks at all accounts only for its first tree. */
+export class Committer {
+  #tree?: Tree;
+  /** The owners whose balances may differ from the tree's. */
+  readonly #changed = new Set<string>();
+
+  constructor(private readonly exchange: Exchange) {}
+
+  noteChanged(owners: Iterable<string>) {
+    if (this.#tree) for (const owner of owners) this.#changed.add(owner);
   }
 
-  prove(owner: string): BalanceProof | undefined {
-    const place = this.#balances.findIndex((balance) => balance.owner === owner);
-    const [balance, count, { blockHash }] = [this.#balances[place], this.#balances.length, this];
-    return balance && this.#tree && { balance, place, count, path: this.#tree.path(place), blockHash };
+  commit(blockHash: string): Commitment {
+    const { TIDE, USD } = this.exchange.balances;
+    const all = () => [...TIDE.rows.keys()].concat([...USD.rows.keys()].filter((owner) => !TIDE.rows.has(owner)));
+    const balance = (owner: string) => ({ owner, TIDE: TIDE.get(owner) ?? 0, USD: USD.get(owner) ?? 0 });
+    if (this.exchange.rules < TREE_RULES) return ofList(all().sort().map(balance), blockHash);
+    this.#tree = withBalances(this.#tree ?? EMPTY, Array.from(this.#tree ? this.#changed : all(), balance));
+    this.#changed.clear();
+    return ofTree(this.#tree, blockHash);
   }
 }

@@ -61,6 +61,11 @@ export class Exchange {
     return this.totals.get(asset) ?? 0;
   }
 
+  /** The version of the running block's rules. */
+  get rules(): number {
+    return this.#terms.get("rules") ?? 0;
+  }
+
   total(name: "orders" | "trades" | "withdrawals" | "timeMs"): number {
     return Number(this.totals.get(name) ?? 0);
   }
@@ -84,7 +89,7 @@ export class Exchange {
       case "pay":
         return lacks(command.asset, command.amount);
       case "withdraw":
-        if ((this.#terms.get("rules") ?? 0) < WITHDRAWAL_RULES) return "the chain's rules have no withdrawals";
+        if (this.rules < WITHDRAWAL_RULES) return "the chain's rules have no withdrawals";
         return (
           lacks("TIDE", command.amount) ??
           (isPayable({ to: sender, amount: BigInt(command.amount) }) ? undefined : "the ledger does not pay that key")
@@ -119,8 +124,7 @@ export class Exchange {
   }
 
   deposit(to: string, amount: bigint) {
-    if ((this.#terms.get("rules") ?? 0) >= WIDE_SUPPLY_RULES || this.#fits("TIDE", amount))
-      this.#mint(to, "TIDE", amount);
+    if (this.rules >= WIDE_SUPPLY_RULES || this.#fits("TIDE", amount)) this.#mint(to, "TIDE", amount);
     else this.owed.set(to, add(this.owed.get(to) ?? 0, amount));
   }
 

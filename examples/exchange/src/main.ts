@@ -1,7 +1,7 @@
 /** Executes the feed, and prints a line of JSON for each block and each rewind, or else reports for an attester. */
 
+import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
-import { rename, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
@@ -11,23 +11,13 @@ import { admissionServer } from "./admission.js";
 import { Judge } from "./judge.js";
 import { Lag } from "./lag.js";
 import { proofServer } from "./proofs.js";
-import { isComplete, Replica, type Snapshot } from "./replica.js";
+import { isComplete, Replica } from "./replica.js";
 import { Reports } from "./reports.js";
+import { readState, writeState } from "./state-file.js";
+import { WithdrawalIndex } from "./withdrawal-index.js";
 
 const USAGE =
   "usage: node main.js --genesis FILE --issuer PUBLIC_KEY [--node URL]... [--state FILE] [--admit PORT | --reports --proofs PORT]";
-
-type State = Snapshot & { chain: string; executed?: string[] };
-
-const IDS_AT_ONCE = 10_000;
-
-/** The state as JSON. Admission answers between the pieces. */
-function* inPieces({ executed = [], ...rest }: State): Generator<string> {
-  yield `${JSON.stringify(rest).slice(0, -1)},"executed":[`;
-  for (let at = 0; at < executed.length; at += IDS_AT_ONCE)
-    yield (at ? "," : "") + JSON.stringify(executed.slice(at, at + IDS_AT_ONCE)).slice(1, -1);
-  yield "]}";
-}
 
 function fail(why: string): never {
   console.error(why);
@@ -53,13 +43,19 @@ const genesisText = readFileSync(genesis, "utf8");
 const client = new Client(genesisText, node);
 const { verifier } = client;
 const { chain } = verifier;
-const saved = state && existsSync(state) ? (JSON.parse(readFileSync(state, "utf8")) as State) : undefined;
-if (saved && (saved.chain !== chain || saved.issuer !== issuer))
-  fail(`${state} is the state of another chain or issuer`);
-const resumed = saved && isComplete(saved, verifier.genesis) ? saved : undefined;
-const replica = new Replica(issuer, (slot) => verifier.epoch(slot).terms?.rules ?? verifier.genesis.version, resumed);
+
+/** What it has read is freed when it returns. */
+async function resume() {
+  const saved = state && existsSync(state) ? await readState(state) : undefined;
+  if (saved && (saved.chain !== chain || saved.issuer !== issuer))
+    fail(`${state} is the state of another chain or issuer`);
+  const resumed = saved && isComplete(saved, verifier.genesis) ? saved : undefined;
+  const replica = new Replica(issuer, (slot) => verifier.epoch(slot).terms?.rules ?? verifier.genesis.version, resumed);
+  return { replica, judge: new Judge(replica.exchange, resumed?.executed) };
+}
+
+const { replica, judge } = await resume();
 const [{ exchange }, lag] = [replica, new Lag()];
-const judge = new Judge(exchange, resumed?.executed);
 const onError = (error: Error) => console.error(error.message);
 
 async function watchEnd(asked: Client, place: number) {
@@ -76,11 +72,12 @@ if (admit) {
   void Promise.all((node?.map((url) => new Client(genesisText, [url])) ?? [client]).map(watchEnd));
 }
 
-const reporter = level === "settled" ? new Reports(replica) : undefined;
-if (proofs && reporter) proofServer(client, exchange, reporter).listen(Number(proofs), "127.0.0.1");
+const reporter = level === "settled" ? new Reports(replica, Boolean(proofs)) : undefined;
+const withdrawals = proofs ? new WithdrawalIndex(exchange) : undefined;
+if (withdrawals && reporter) proofServer(client, withdrawals, reporter).listen(Number(proofs), "127.0.0.1");
 
 let saveAt = 0;
-for await (const event of client.feed({ after: resumed?.cursor, level, onError })) {
+for await (const event of client.feed({ after: replica.at.cursor, level, onError })) {
   const before = replica.at.entries;
   replica.apply(event);
   if (event.event === "fragment") {
@@ -89,9 +86,10 @@ for await (const event of client.feed({ after: resumed?.cursor, level, onError }
   } else if (event.event === "slot_closed") {
     const [{ entries, hash }, time_ms, trades] = [replica.at, exchange.total("timeMs"), exchange.total("trades")];
     const [bid, ask] = [exchange.book.best("buy")?.price ?? null, exchange.book.best("sell")?.price ?? null];
-    const report = reporter?.after(event.slot);
+    const report = reporter?.after(event.slot) ?? [];
+    withdrawals?.catchUp();
     if (!reports) console.log(JSON.stringify({ slot: event.slot, time_ms, entries, hash, trades, bid, ask }));
-    else if (report) console.log(report);
+    else for (const piece of report) if (!process.stdout.write(piece)) await once(process.stdout, "drain");
   } else if (event.event === "rewind") {
     judge.noteUndone(before - event.length);
     console.log(JSON.stringify({ rewind: event.length }));
@@ -99,8 +97,7 @@ for await (const event of client.feed({ after: resumed?.cursor, level, onError }
     const began = performance.now();
     const snapshot = replica.snapshot();
     const executed = admit ? judge.executedBefore(replica.at.entries - snapshot.entries) : [];
-    await writeFile(`${state}.new`, inPieces({ chain, ...snapshot, executed }), { flush: true });
-    await rename(`${state}.new`, state);
+    await writeState(state, { chain, ...snapshot, executed });
     // However large the state, saving it takes a fiftieth of the time.
     saveAt = began + 50 * (performance.now() - began);
   }

@@ -5,7 +5,7 @@ import type { FeedEvent, Genesis } from "@tidewater/client";
 
 import { parseCommand } from "./command.js";
 import { Exchange } from "./exchange.js";
-import { undo } from "./journal.js";
+import { type Table, undo } from "./journal.js";
 
 /** Where a replica stood after one event. */
 export interface Point {
@@ -35,6 +35,8 @@ export function isComplete(
 export class Replica {
   readonly exchange: Exchange;
   at: Point;
+  /** The keys of the hashed rows that the last whole block has changed. */
+  changed = new Map<Table<unknown>, Set<string>>();
   /** Each with the length that the journal had. The first is the end of the last final block. */
   readonly #points: (Point & { changes: number; endsBlock: boolean })[];
 
@@ -83,9 +85,9 @@ export class Replica {
   /** Hashes the last block's hash with every row that this block has changed, and so commits to the whole state. */
   #hashBlock(): string {
     const changes = this.exchange.journal.slice(this.#points.findLast(({ endsBlock }) => endsBlock)?.changes);
-    const changed = new Map(this.exchange.hashed.map((table) => [table, new Set<string>()]));
-    for (const { table, key } of changes) changed.get(table)?.add(key);
-    const rows = Array.from(changed, ([table, keys]) => Array.from(keys, (key) => [key, table.get(key)]));
+    this.changed = new Map(this.exchange.hashed.map((table) => [table, new Set<string>()]));
+    for (const { table, key } of changes) this.changed.get(table)?.add(key);
+    const rows = Array.from(this.changed, ([table, keys]) => Array.from(keys, (key) => [key, table.get(key)]));
     return createHash("sha256").update(this.at.hash).update(JSON.stringify(rows)).digest("hex");
   }
 

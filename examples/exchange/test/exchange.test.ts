@@ -278,11 +278,11 @@ test("only deposited money is withdrawn, under rules that pay it, and a copy tha
   bench.replica.apply({ event: "final", cursor, length: 10 });
 
   const resumed = new Replica(issuer, rulesOf, JSON.parse(JSON.stringify(bench.replica.snapshot())) as Snapshot);
-  const reports = new Reports(resumed);
+  const reports = new Reports(resumed, true);
   const lines = [201, 204, 206, 207, 210].map((slot) => reports.after(slot));
   const state_root = reports.commitments.get(206)?.stateRoot;
   assert.deepEqual(
-    lines.flatMap((line) => (line ? (JSON.parse(line) as object) : [])),
+    lines.flatMap((line) => (line ? (JSON.parse([...line].join("")) as object) : [])),
     [
       { slot: 206, state_root, count: 1, withdrawals: [{ number: 0, to: ann, amount: 995 }], supply: 1005 },
       { slot: 210, state_root, count: 1, withdrawals: [], supply: 1005 },
