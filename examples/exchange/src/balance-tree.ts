@@ -16,7 +16,8 @@ export interface Balance {
   USD: Amount;
 }
 
-export type Tree = { hash: string; count: number } & ({ balances: Balance[] } | { low: Tree; high: Tree });
+/** A leaf's text has one line for each account, in order. One string is far quicker to reach and to hash than many objects. */
+export type Tree = { hash: string; count: number } & ({ text: string } | { low: Tree; high: Tree });
 
 export interface Branch {
   /** The other accounts of the balance's leaf. */
@@ -25,48 +26,72 @@ export interface Branch {
   path: string[];
 }
 
+/** An account's new line, which is empty if it has nothing. */
+interface Change {
+  owner: string;
+  place: number;
+  line: string;
+}
+
 const LEAF_ACCOUNTS = 16;
 const PLACES = 2 ** 48;
 
-export const sha256 = (...parts: unknown[]) => hash("sha256", JSON.stringify(parts));
 /** Anyone can pay to keys of their choice, so the key's own digits would let them make the tree deep. */
 const placeOf = (owner: string) => parseInt(hash("sha256", owner).slice(0, 12), 16);
-const placed = (balance: Balance) => ({ balance, place: placeOf(balance.owner) });
-const isInHigh = (place: number, width: number) => place % width >= width / 2;
+const isInHigh = (place: number, width: number) => (Math.floor((2 * place) / width) & 1) === 1;
+/** A leaf's text never begins so. */
 const hashOfHalves = (low: string, high: string) => hash("sha256", `halves ${low}${high}`);
-const balancesIn = (tree: Tree): Balance[] =>
-  "low" in tree ? [tree.low, tree.high].flatMap(balancesIn) : tree.balances;
+const lineOf = ({ owner, TIDE, USD }: Balance) => JSON.stringify([owner, TIDE, USD]);
+const isOf = (line: string, owner: string) => line.startsWith(owner, 2);
 
-function leaf(unsorted: Balance[]): Tree {
-  const balances = unsorted.toSorted((one, other) => (one.owner < other.owner ? -1 : 1));
-  const rows = balances.map(({ owner, TIDE, USD }) => [owner, TIDE, USD]);
-  return { hash: sha256("balances", rows), count: balances.length, balances };
+function balanceOf(line: string): Balance {
+  const [owner, TIDE, USD] = JSON.parse(line) as [string, Amount, Amount];
+  return { owner, TIDE, USD };
+}
+
+function changeOf(balance: Balance): Change {
+  return {
+    owner: balance.owner,
+    place: placeOf(balance.owner),
+    line: balance.TIDE || balance.USD ? lineOf(balance) : "",
+  };
+}
+
+function linesIn(tree: Tree): string[] {
+  if ("low" in tree) return [tree.low, tree.high].flatMap(linesIn);
+  return tree.count > 0 ? tree.text.split("\n") : [];
+}
+
+function leaf(lines: string[]): Tree {
+  const text = lines.sort().join("\n");
+  return { hash: hash("sha256", text), count: lines.length, text };
 }
 
 export const EMPTY = leaf([]);
 
 /** `tree` has a range of `width` places, in which all `changes` lie. */
-function updated(tree: Tree, changes: ReturnType<typeof placed>[], width: number): Tree {
+function updated(tree: Tree, changes: Change[], width: number): Tree {
   if (changes.length === 0) return tree;
-  const halve = (low: Tree, high: Tree, all: typeof changes): Tree => {
-    const parts: [typeof changes, typeof changes] = [[], []];
-    for (const each of all) parts[isInHigh(each.place, width) ? 1 : 0].push(each);
-    [low, high] = [updated(low, parts[0], width / 2), updated(high, parts[1], width / 2)];
-    const count = low.count + high.count;
-    if (count <= LEAF_ACCOUNTS) return leaf([low, high].flatMap(balancesIn));
-    return { hash: hashOfHalves(low.hash, high.hash), count, low, high };
-  };
-  if ("low" in tree) return halve(tree.low, tree.high, changes);
-  const kept = tree.balances.filter(({ owner }) => changes.every(({ balance }) => balance.owner !== owner));
-  const added = changes.filter(({ balance }) => balance.TIDE || balance.USD);
-  if (kept.length + added.length > LEAF_ACCOUNTS && width > 1)
-    return halve(EMPTY, EMPTY, added.concat(kept.map(placed)));
-  return leaf(kept.concat(added.map(({ balance }) => balance)));
+  if ("low" in tree) return halved(tree.low, tree.high, changes, width);
+  const kept = linesIn(tree).filter((line) => !changes.some(({ owner }) => isOf(line, owner)));
+  const added = changes.filter(({ line }) => line);
+  if (kept.length + added.length <= LEAF_ACCOUNTS || width === 1)
+    return leaf(kept.concat(added.map(({ line }) => line)));
+  return halved(EMPTY, EMPTY, added.concat(kept.map(balanceOf).map(changeOf)), width);
+}
+
+function halved(oldLow: Tree, oldHigh: Tree, changes: Change[], width: number): Tree {
+  const [inLow, inHigh]: [Change[], Change[]] = [[], []];
+  for (const change of changes) (isInHigh(change.place, width) ? inHigh : inLow).push(change);
+  const [low, high] = [updated(oldLow, inLow, width / 2), updated(oldHigh, inHigh, width / 2)];
+  const count = low.count + high.count;
+  if (count <= LEAF_ACCOUNTS) return leaf([low, high].flatMap(linesIn));
+  return { hash: hashOfHalves(low.hash, high.hash), count, low, high };
 }
 
 /** Takes at most one balance for each owner. An account that has nothing leaves the tree. */
 export function withBalances(tree: Tree, balances: Balance[]): Tree {
-  return updated(tree, balances.map(placed), PLACES);
+  return updated(tree, balances.map(changeOf), PLACES);
 }
 
 export function find(tree: Tree, owner: string): (Branch & { balance: Balance }) | undefined {
@@ -76,8 +101,9 @@ export function find(tree: Tree, owner: string): (Branch & { balance: Balance })
     path.push((isHigh ? tree.low : tree.high).hash);
     tree = isHigh ? tree.high : tree.low;
   }
-  const balance = tree.balances.find((each) => each.owner === owner);
-  return balance && { balance, neighbours: tree.balances.filter((each) => each !== balance), path };
+  const balances = linesIn(tree).map(balanceOf);
+  const balance = balances.find((each) => each.owner === owner);
+  return balance && { balance, neighbours: balances.filter((each) => each !== balance), path };
 }
 
 /** The root's hash that a balance and its branch lead to. */
@@ -85,5 +111,5 @@ export function rootOf(balance: Balance, { neighbours, path }: Branch): string {
   const place = placeOf(balance.owner);
   const climb = (own: string, beside: string, depth: number) =>
     isInHigh(place, PLACES / 2 ** depth) ? hashOfHalves(beside, own) : hashOfHalves(own, beside);
-  return path.reduceRight(climb, leaf([balance, ...neighbours]).hash);
+  return path.reduceRight(climb, leaf([balance, ...neighbours].map(lineOf)).hash);
 }

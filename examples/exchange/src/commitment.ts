@@ -1,8 +1,10 @@
 /** The exchange's state root, under which a user can check a balance without the log. */
 
+import { hash } from "node:crypto";
+
 import { MerkleRun } from "@tidewater/client";
 
-import { type Balance, type Branch, EMPTY, find, rootOf, sha256, type Tree, withBalances } from "./balance-tree.js";
+import { type Balance, type Branch, EMPTY, find, rootOf, type Tree, withBalances } from "./balance-tree.js";
 import type { Exchange } from "./exchange.js";
 
 /** Before these rules the root is of a sorted list, which must be made anew for each report. Attesters must agree on the form. */
@@ -23,6 +25,7 @@ export interface Commitment {
   prove(owner: string): BalanceProof | undefined;
 }
 
+const sha256 = (...parts: unknown[]) => hash("sha256", JSON.stringify(parts));
 /** The block's hash stands for the rest of the state, such as the book. */
 const stateRoot = (blockHash: string, ...balances: unknown[]) => sha256("state", blockHash, ...balances);
 const listed = ({ owner, TIDE, USD }: Balance) => sha256("balance", owner, TIDE, USD);
