@@ -32,7 +32,7 @@ export const sha256 = (...parts: unknown[]) => hash("sha256", JSON.stringify(par
 /** Anyone can pay to keys of their choice, so the key's own digits would let them make the tree deep. */
 const placeOf = (owner: string) => parseInt(hash("sha256", owner).slice(0, 12), 16);
 const placed = (balance: Balance) => ({ balance, place: placeOf(balance.owner) });
-const isInHigh = (place: number, width: number) => place % width >= width / 2;
+const isInHigh = (place: number, width: number) => (Math.floor((2 * place) / width) & 1) === 1;
 const hashOfHalves = (low: string, high: string) => hash("sha256", `halves ${low}${high}`);
 const balancesIn = (tree: Tree): Balance[] =>
   "low" in tree ? [tree.low, tree.high].flatMap(balancesIn) : tree.balances;
