@@ -102,9 +102,9 @@ test("what blocks hand on is the same after any restart", async (t) => {
     await until("its receipt", () => call(calm.url, "eth_getTransactionReceipt", hashes[0]), PATIENCE_MS);
   });
 
-  await t.test("a known issue: a filter is unknown to all adapters but the one that made it", async () => {
+  await t.test("a known issue: only the adapter that made a filter serves it", async () => {
     const filter = await call(copy.url, "eth_newBlockFilter");
-    await assert.rejects(call(calm.url, "eth_getFilterChanges", filter), /filter not found/);
+    await assert.rejects(call(calm.url, "eth_getFilterChanges", filter), /another adapter has this filter/);
   });
 
   await t.test("of two early nonces that race, only the one that runs gets a hash", async () => {
