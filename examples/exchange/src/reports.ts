@@ -40,12 +40,16 @@ export class Reports {
     return this.#inPieces(`${head},"count":${count},"withdrawals":[`, first, count);
   }
 
-  *#inPieces(piece: string, first: number, end: number): Generator<string> {
-    for (let next = first; ; next += WITHDRAWALS_AT_ONCE, piece = ",") {
-      const last = Math.min(end, next + WITHDRAWALS_AT_ONCE);
-      piece += JSON.stringify(this.replica.exchange.withdrawalsBetween(next, last)).slice(1, -1);
-      if (last === end) return yield `${piece}]}\n`;
-      yield piece;
+  *#inPieces(head: string, first: number, end: number): Generator<string> {
+    let piece = head;
+    for (let next = first; next < end; next += WITHDRAWALS_AT_ONCE) {
+      if (next > first) {
+        yield piece;
+        piece = ",";
+      }
+      const withdrawals = this.replica.exchange.withdrawalsBetween(next, Math.min(end, next + WITHDRAWALS_AT_ONCE));
+      piece += JSON.stringify(withdrawals).slice(1, -1);
     }
+    yield `${piece}]}\n`;
   }
 }

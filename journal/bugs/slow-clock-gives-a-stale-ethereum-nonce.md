@@ -1,0 +1,19 @@
+# An adapter with a slow clock gives a stale nonce
+
+**Found by** the model that [derived what is pending from the log](../ethereum-pending-from-the-log.md), which listed it (K53).
+
+**How it showed.** One adapter gave a hash. The next gave the same nonce as `pending`, or `null` for that hash.
+
+**Cause.** A call waited for a fragment with a later time than the adapter's clock, which a slow clock passes at once.
+
+**Fix.** It also asks a gateway how long the log is, and waits until it has read the last entry. That entry is proved, so a liar cannot make it wait for nothing. Calls share one question, at most each 25 ms.
+
+| Option | Why not |
+| --- | --- |
+| Correct the clock by the fragments' times | A feed that is late looks just like a right clock |
+| Ask only the gateway | One that is behind would then mislead every adapter |
+| Ask all gateways, with proof | Three calls to each, and it waits for the slowest |
+
+**Cost.** Up to 80 calls a second to a gateway. A hung one delays these answers by up to 1 s. A slow clock still misleads if that gateway is also behind, lying or silent.
+
+**Test.** "an adapter whose clock is slow…" in `evm/test/nonces.test.ts`, with a clock 5 s slow and a feed 0.5 s late. It gave 0 for 1 before.
