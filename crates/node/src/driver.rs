@@ -176,6 +176,7 @@ impl Driver {
             Command::Input(Input::Synced(number)) if number < self.sync_base => {}
             Command::Input(Input::Synced(number)) => self.machine.handle(now, Input::Synced(number - self.sync_base)),
             Command::Input(input) => {
+                if let Input::Message(c) = &input { tidewater_protocol::tk::line(|| format!("{} {} R {} {} {}", now.at.micros(), self.shared.schedule().id_of(&self.shared.me).unwrap_or(99), self.shared.schedule().id_of(&c.sender()).unwrap_or(99), borsh::object_length(c.message()).unwrap(), tidewater_protocol::tk::describe(c.message()))); } // TK
                 if let Input::Message(checked) = &input
                     && let Message::Log(answer) = checked.message()
                 {
@@ -371,6 +372,7 @@ impl Turns for Driver {
         commands.into_iter().for_each(|command| self.obey(started, command));
         let now = self.shared.clocks.now();
         let mut outputs = self.machine.poll(now);
+        for o in &outputs { match o { Output::Send { to, message, delivery } => tidewater_protocol::tk::line(|| format!("{} {} S {} {} {} {delivery:?}", now.at.micros(), self.shared.schedule().id_of(&self.shared.me).unwrap_or(99), to.len(), borsh::object_length(message).unwrap(), tidewater_protocol::tk::describe(message))), Output::Event(Event::Stage {..}) => {}, Output::Event(e) => tidewater_protocol::tk::line(|| format!("{} {} E {e:?}", now.at.micros(), self.shared.schedule().id_of(&self.shared.me).unwrap_or(99))), _ => {} } } // TK
         // A sync takes longer than any send, so it starts first.
         if outputs.iter().any(|output| matches!(output, Output::Sync(_))) {
             outputs
@@ -381,6 +383,7 @@ impl Turns for Driver {
             self.carry_out(now, output);
         }
         self.shared.metrics.turned(Duration::from_micros(self.shared.clocks.micros() - started.at.micros()));
+        { let t = self.shared.clocks.micros(); if t > started.at.micros() + 4000 { tidewater_protocol::tk::line(|| format!("{} {} T {}", started.at.micros(), self.shared.schedule().id_of(&self.shared.me).unwrap_or(99), t - started.at.micros())); } } // TK
         self.machine.deadline().micros().min(self.flush_at)
     }
 }

@@ -48,6 +48,7 @@ impl Source for LinkReader {
         let messages = self.shared.links().receive();
         if !messages.is_empty() {
             let now = self.shared.runtime.micros();
+            for (_, m) in messages.iter().filter(|(_, m)| m.len() > 40_000) { tidewater_protocol::tk::line(|| format!("{now} {} L {}", self.shared.schedule().id_of(&self.shared.me).unwrap_or(99), m.len() - 1)); } // TK
             let each = (now - std::mem::replace(&mut self.found_at, now)).min(4 * RESTS.1) / messages.len() as u64;
             (0..messages.len().min(32)).for_each(|_| self.spacing = (31 * self.spacing + each) / 32);
             // Receipts and answers wait while the loop checks, so it does that for no longer than it would rest.

@@ -95,11 +95,17 @@ impl Saving {
         let running = chain.running();
         let closed = chain.best().header.closing || permit.sealed() > running;
         let left_ms = ctx.schedule.genesis().slot_start_ms(running + 1).saturating_sub(view.clock_ms);
-        let ending = left_ms <= DOUBLE_FORWARD_MS || ctx.leader(running).is_some_and(|leader| peers.is_weak(leader));
-        let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2;
+        let lead_ms = if crate::tk::on("adapt") { (self.outbox.save_time.ms() * 2 / 3).clamp(DOUBLE_FORWARD_MS / 2, 60) } else { DOUBLE_FORWARD_MS };
+        let ending = left_ms <= lead_ms || ctx.leader(running).is_some_and(|leader| peers.is_weak(leader));
+        let is_stalled = crate::tk::on("stall") && ctx.since(chain.progress_at) > Span::from_ms(40);
+        let has_next = self.outbox.has_stream(permit.bound());
+        let leaving = closed || is_stalled || if crate::tk::on("adapt") { left_ms <= lead_ms && has_next } else { left_ms <= DOUBLE_FORWARD_MS / 2 };
+        let is_sealed = crate::tk::on("quiet") && permit.sealed() > running;
         let next = Some(permit.bound()).filter(|next| *next > running && (closed || ending) && !holds_back);
         let is_open = !(chain.best().header.closing || is_abandoned);
-        self.outbox.forward(ctx, is_open.then_some(running), next, leaving);
+        let likely = [(!is_sealed).then_some(running), next.filter(|_| leaving && !(crate::tk::on("nocopy") && (is_sealed || is_stalled)))];
+        self.outbox.least_period = if is_sealed { Span::from_ms(crate::tk::val("slow", 0)) } else { Span::ZERO };
+        self.outbox.forward(ctx, is_open.then_some(running), next, &likely);
     }
 
     fn propose(&mut self, scope: &mut Scope, permit: Permit) {

@@ -22,6 +22,7 @@ const SWITCH_AFTER: Span = Span::from_ms(25);
 pub(crate) struct TailPrefetch {
     /// When the running leader last sent a fragment or a sign of life.
     leader_heard_at: Moment,
+    running: Slot,
     /// The slot whose gateways it has told, and of which tip.
     told: Option<(Slot, FragmentId)>,
     /// The tip that each witness has named, and when.
@@ -47,8 +48,11 @@ impl TailPrefetch {
     }
 
     /// As a witness whose last receipt was for `tip`. `wish` is the slot that it wants next, if that is above it.
-    pub fn tell(&mut self, Base { ctx, chain, .. }: &mut Base, peers: &PeerTable, tip: FragmentId, wish: Slot) {
-        if ctx.since(self.leader_heard_at) < SILENCE || chain.best().header.closing {
+    pub fn tell(&mut self, Base { ctx, chain, repair, .. }: &mut Base, peers: &PeerTable, tip: FragmentId, wish: Slot, is_dead: bool) {
+        if std::mem::replace(&mut self.running, chain.running()) != self.running && crate::tk::on("reset") {
+            self.leader_heard_at = ctx.now;
+        }
+        if (ctx.since(self.leader_heard_at) < SILENCE && !(is_dead && crate::tk::on("dead"))) || chain.best().header.closing {
             return;
         }
         let (first, since) = (wish.max(tip.position.slot + 1), ctx.now.saturating_sub(ALIVE_FOR));
@@ -56,6 +60,7 @@ impl TailPrefetch {
             return;
         };
         if self.told.replace((next, tip)) != Some((next, tip)) {
+            if crate::tk::on("urgent") { repair.successor = next; }
             let to = ctx.duty(next).into_iter().flat_map(|duty| duty.witnesses.into_iter().chain([duty.leader]));
             ctx.send(to, Delivery::Urgent, Message::Tail { tip });
         }
@@ -68,11 +73,15 @@ impl TailPrefetch {
                 && tip.position > chain.held().position()
                 && chain.connected(&tip.hash).is_none()
         };
-        self.tips.retain(|_, (tip, at)| is_open(tip) && ctx.since(*at) < ASK_FOR);
+        self.tips.retain(|_, (tip, at)| { _ = tip; ctx.since(*at) < ASK_FOR });
         self.fetching.take_if(|(tip, _, since)| !is_open(tip) || ctx.since(*since) >= SWITCH_AFTER);
-        if self.fetching.is_none() {
+        if self.fetching.is_none() && self.tips.len() >= if crate::tk::on("three") { 3 } else { 1 } {
             // The first to name a tip is the nearest.
-            let best = self.tips.iter().max_by_key(|(_, (tip, at))| (tip.position, std::cmp::Reverse(*at)));
+            let best = self.tips.iter().filter(|(_, (tip, _))| is_open(tip)).max_by_key(|(id, (tip, at))| {
+                let zone = |id| ctx.schedule.member(id).map(|member| member.whole_zone());
+                let spread = (zone(**id) == ctx.me.and_then(zone), (**id ^ ctx.me.unwrap_or(0)).wrapping_mul(0x9e37_79b9));
+                (tip.position, crate::tk::on("three").then_some(spread), std::cmp::Reverse(*at))
+            });
             self.fetching = best.map(|(holder, (tip, _))| (*tip, *holder, ctx.now));
         }
         if let Some((tip, holder, _)) = self.fetching

@@ -154,6 +154,7 @@ pub(crate) struct Repair {
     /// Where each bundle ends that the relay has brought above a gap, and when it came. Lowest first.
     ahead: VecDeque<(Position, Moment)>,
     usual_lag: Span,
+    pub successor: Slot,
     /// Of the bytes served to followers, and to gateways.
     serving: [RateLimiter; 2],
 }
@@ -424,7 +425,7 @@ impl Repair {
                 let is_unsaved =
                     answer.fragments.last().is_some_and(|last| last.id().position > chain.held().position());
                 let delivery =
-                    if class == 1 && (is_unsaved || bytes < RECENT_BYTES) { Delivery::Urgent } else { Delivery::Bulk };
+                    if class == 1 && (is_unsaved || bytes < RECENT_BYTES || (self.successor > chain.running() && ctx.schedule.id_of(&to).is_some_and(|id| is_on_duty(ctx, self.successor, id)))) { Delivery::Urgent } else { Delivery::Bulk };
                 ctx.send_keys(vec![to], delivery, Message::Log(answer));
             }
         }

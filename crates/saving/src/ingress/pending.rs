@@ -173,6 +173,7 @@ pub(crate) struct Outbox {
     pub save_time: Span,
 
     flushed_at: Moment,
+    pub least_period: Span,
     next_flush: Option<Moment>,
 }
 
@@ -200,6 +201,7 @@ impl Outbox {
             progress_at: Moment::START,
             save_time: 16 * MS,
             flushed_at: Moment::START,
+            least_period: Span::ZERO,
             next_flush: None,
         }
     }

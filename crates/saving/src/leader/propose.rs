@@ -109,7 +109,7 @@ impl Leader {
                 }
                 tail.push(&link.fragment);
             }
-            if !ctx.uplink.is_narrow() {
+            if !ctx.uplink.is_narrow() && !crate::tk::on("notail") {
                 ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(segment(chain, tail.into_iter().rev())));
             }
         } else {
@@ -241,7 +241,7 @@ impl Leader {
         }
         let takes_more = has_room && chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
-        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES.max(unsaved_bytes / 16));
+        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes.min(if crate::tk::on("room") { room } else { usize::MAX }) >= FULL_BYTES.max(unsaved_bytes / 16));
         let period = if full { Span::ZERO } else { cut_period(ctx, self.unsaved.len()) };
         let due_at = if busy { self.cut_at + period } else { self.next_heartbeat(ctx, chain) };
         if !(closing || self.proposer.is_opening() || ctx.now >= due_at) {

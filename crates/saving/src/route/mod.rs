@@ -103,6 +103,7 @@ impl Route {
             self.inlined.charge(ctx.now, bytes as u64, 2 * allowance);
             return Way::Inlined;
         }
+        if self.hubs(ctx, slot).is_none() { crate::tk::line(|| format!("{} {} X {} rate {rate} debt {} {}", ctx.now.micros(), ctx.me.unwrap(), slot.0, self.pooled.debt(ctx.now).ms(), self.pooling.why(ctx, slot))); } // TK
         let Some(hubs) = self.hubs(ctx, slot).filter(|_| bytes <= MAX_POOLED_BYTES) else { return Way::Copied };
         self.pooled.charge(ctx.now, hubs.second.map_or(0, |_| bytes as u64), 2 * HEAVY_BYTES_PER_S);
         Way::Pooled(hubs)

@@ -50,7 +50,8 @@ impl Pooling {
             return (!self.candidates.is_empty()).then_some(Hubs { first: me, second: None });
         }
         let able = duty.witnesses.iter().filter_map(|id| self.candidates.get_key_value(id));
-        let (mut near, far): (Vec<_>, Vec<_>) = able.partition(|(id, _)| ctx.neighbours.contains(id));
+        let (mut near, mut far): (Vec<_>, Vec<_>) = able.partition(|(id, _)| ctx.neighbours.contains(id));
+        if near.is_empty() && crate::tk::on("far") { near = std::mem::take(&mut far); }
         let most_late_us = near.iter().map(|(_, late_us)| **late_us).min()? * 3 / 2 + STUTTER_US;
         // Their places among the neighbours spread gateways evenly.
         let place = ctx.neighbours.range(..me).count();
@@ -62,6 +63,7 @@ impl Pooling {
         Some(Hubs { first: *near[0].0, second: Some(**second) })
     }
 
+    pub fn why(&self, ctx: &Context, slot: Slot) -> String { let w = ctx.duty(slot).unwrap().witnesses; format!("avoid {} nb {} cand {} near {:?}", self.avoided_through.0, ctx.neighbours.len(), self.candidates.len(), w.iter().filter(|id| ctx.neighbours.contains(id)).map(|id| (*id, self.candidates.contains_key(id))).collect::<Vec<_>>()) } // TK
     pub fn avoid_through(&mut self, slot: Slot) {
         self.avoided_through = self.avoided_through.max(slot);
     }

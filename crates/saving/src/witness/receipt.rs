@@ -92,7 +92,9 @@ impl ReceiptSender {
                 }
                 Verdict::NotYet => {
                     let tip = scope.chain.missing(&id.hash)?;
-                    let has_begun = witness.receipts().contains_key(&slot);
+                    let lowest = scope.chain.ancestry(&id.hash).last();
+                    let in_slot = lowest.is_some_and(|link| link.fragment.header().slot == slot && link.fragment.header().sequence > 0);
+                    let has_begun = witness.receipts().contains_key(&slot) || (crate::tk::on("wait") && in_slot);
                     let wait = if has_begun { REORDER_WAIT } else { 2 * GAP_WAIT };
                     // What a takeover has adopted is not on its way.
                     let is_coming = has_begun || permit.sealed() < slot;

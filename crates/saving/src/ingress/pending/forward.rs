@@ -67,6 +67,10 @@ enum Copying {
 }
 
 impl Outbox {
+    pub fn has_stream(&self, slot: Slot) -> bool {
+        self.streams.get(&slot).is_some_and(|stream| stream.sent > 0)
+    }
+
     /// The leader says that it has taken the stream up to this offset, with this fragment.
     pub fn taken(&mut self, ctx: &Context, header: &Header, taken: u64) {
         let stream = self.streams.get_mut(&header.slot);
@@ -91,8 +95,8 @@ impl Outbox {
     }
 
     /// Sends what is new to the leaders of `running` and of `next`, and asks the running one about what it has not taken.
-    /// Unless that one is `leaving`, it will order most of what goes to both, so the next one's witnesses need no copy.
-    pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>, leaving: bool) {
+    /// Only the witnesses of the slots that are `likely` to order a batch get a copy of it.
+    pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>, likely: &[Option<Slot>]) {
         self.streams.retain(|slot, _| [running, next].contains(&Some(*slot)));
         if self.streams.values().any(|stream| stream.probes > MAX_PROBES) {
             self.start_streams_again();
@@ -103,7 +107,7 @@ impl Outbox {
             return;
         }
         // A driver gathers for a whole period, and what it brings must not wait a moment more.
-        let flush_at = self.flushed_at + self.route.batch_period(ctx) * 3 / 4;
+        let flush_at = self.flushed_at + (self.route.batch_period(ctx) * 3 / 4).max(self.least_period);
         for slot in running.into_iter().chain(next) {
             let small_window = (ctx.uplink.is_in_doubt && Some(slot) == running).then_some(SMALL_FIRST_BYTES);
             let mut stream = self.streams.remove(&slot).unwrap_or(Stream { small_window, ..Stream::default() });
@@ -131,11 +135,11 @@ impl Outbox {
             let most = stream.small_window.unwrap_or(most);
             let window = (2 * self.send_window_bytes(ctx)).min(most);
             while stream.sent < self.end() && stream.in_flight_bytes < window {
-                if ctx.now < flush_at {
+                if ctx.now < flush_at && !(crate::tk::val("slow", 0) > 0 && stream.sent == 0) {
                     self.next_flush = Some(flush_at);
                     break;
                 }
-                let spare = Some(slot) == next && !leaving;
+                let spare = !likely.contains(&Some(slot));
                 let copying = if spare || ctx.leads(slot) { Copying::None } else { Copying::NotInlined };
                 let (end, bytes) = self.send_batch(ctx, slot, stream.sent..self.end(), most, copying);
                 stream.in_flight.push_back((end, bytes));
