@@ -12,6 +12,8 @@ use crate::{
 
 /// For this long before a slot ends, transactions go to the next leader too, so that it can open with them.
 const DOUBLE_FORWARD_MS: u64 = 30;
+/// A sound leader shows a saved fragment more often than this.
+const STALLED_AFTER: Span = Span::from_ms(40);
 /// A slot that this gateway has sealed may still go on without it. One that has saved nothing for this long does not.
 const ABANDONED_AFTER: Span = Span::from_ms(500);
 
@@ -96,9 +98,10 @@ impl Saving {
         let closed = chain.best().header.closing || permit.sealed() > running;
         let left_ms = ctx.schedule.genesis().slot_start_ms(running + 1).saturating_sub(view.clock_ms);
         let ending = left_ms <= DOUBLE_FORWARD_MS || ctx.leader(running).is_some_and(|leader| peers.is_weak(leader));
-        let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2;
+        let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2 || ctx.since(chain.progress_at) > STALLED_AFTER;
         let next = Some(permit.bound()).filter(|next| *next > running && (closed || ending) && !holds_back);
         let is_open = !(chain.best().header.closing || is_abandoned);
+        self.outbox.sealed = permit.sealed();
         self.outbox.forward(ctx, is_open.then_some(running), next, leaving);
     }
 

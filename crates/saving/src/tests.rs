@@ -13,6 +13,7 @@ mod inlining;
 mod links;
 mod streams;
 mod successors;
+mod takeovers;
 mod unfinal;
 mod windows;
 

@@ -359,7 +359,7 @@ impl Gateway {
         let Saving { seen, witness, .. } = &mut self.saving;
         self.pacemaker.poll(base, &mut self.peers, voter, health);
         if let Some(tip) = witness.receipts().get(&base.chain.running()) {
-            self.tail_prefetch.tell(base, &self.peers, *tip, self.pacemaker.said().wish);
+            self.tail_prefetch.tell(base, &self.peers, *tip, self.pacemaker.said().wish, self.pacemaker.is_dead);
         }
         self.tail_prefetch.fetch(base, voter);
         self.void_slots.poll(base, &self.peers.audience, voter, witness);
@@ -405,7 +405,7 @@ impl Gateway {
     /// The slot that it is extending or is about to open. One that has lost too many witnesses does not put off its takeover.
     fn working_on(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
         let running = chain.running();
-        let is_ending = self.peers.left_ms(ctx, running) <= heartbeat::LEAD_MS
+        let is_ending = self.peers.left_ms(ctx, running) <= heartbeat::lead_ms(ctx)
             || self.peers.leader_declines(ctx, running)
             || chain.best().header.closing;
         let closing_due = is_ending && self.voter().is_some_and(|voter| voter.votes().sealed <= running);

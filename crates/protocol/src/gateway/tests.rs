@@ -22,6 +22,7 @@ mod proofs;
 mod seals;
 mod settled;
 mod slots;
+mod tails;
 mod takeovers;
 mod turns;
 

@@ -10,8 +10,14 @@ use crate::{Delivery, Message, Moment, Span, context::Context};
 /// A leader shows a saved fragment every 25 ms, so it says nothing more while all is well.
 const FIRST_AFTER: Span = Span::from_ms(35);
 const AGAIN_EVERY: Span = Span::from_ms(20);
-/// A successor begins this long before its slot, which allows for a trip around half the world.
-pub(crate) const LEAD_MS: u64 = 200;
+/// This allows for a trip around half the world.
+const MAX_LEAD_MS: u64 = 200;
+
+/// How long before its slot a successor begins. Each sign is a send to every gateway, so a near one begins late.
+pub(crate) fn lead_ms(ctx: &Context) -> u64 {
+    let distance = ctx.saving.distance;
+    (2 * distance.round_trip.max(distance.present_round_trip)).ms().min(MAX_LEAD_MS)
+}
 
 #[derive(Default)]
 pub(crate) struct Heartbeat {

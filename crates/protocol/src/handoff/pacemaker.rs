@@ -61,7 +61,7 @@ pub(crate) struct Pacemaker {
     failed: bool,
     has_spoken_since_failure: bool,
     /// That slot saves nothing more, so to seal it costs nothing.
-    is_dead: bool,
+    pub is_dead: bool,
     /// The running slot has a saved closing.
     closed: bool,
     /// Its leader has declined. That stands, or a liar could have all gateways change their wishes again and again.

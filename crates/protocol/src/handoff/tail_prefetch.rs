@@ -1,10 +1,10 @@
-//! Moves a silent leader's last fragments to the next slot's gateways while the others still wait for it.
+//! Moves a silent or convicted leader's last fragments to the next slot's gateways while the others still wait for it.
 //!
 //! A takeover cannot open without them, and fetching them only once the seals name them adds round trips to the gap.
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{FragmentId, GatewayId, Slot};
+use tidewater_rules::{FragmentId, GatewayId, Hash, Slot};
 use tidewater_safety::Voter;
 
 use super::peers::{ALIVE_FOR, PeerTable};
@@ -12,6 +12,8 @@ use crate::{Delivery, Message, Moment, Span, context::Context, node::Base};
 
 /// A witness hears from a live leader at least every 35 ms.
 const SILENCE: Span = Span::from_ms(48);
+/// So many witnesses must have named a tip. One alone has more likely stalled itself, and would have to serve everyone.
+const LEAST_TELLERS: usize = 3;
 /// How far ahead it looks for a slot that can run.
 const LOOK_AHEAD: u64 = 16;
 /// A tip is asked for during this long, and a higher one replaces it only after a trip's time.
@@ -20,7 +22,8 @@ const SWITCH_AFTER: Span = Span::from_ms(25);
 
 #[derive(Default)]
 pub(crate) struct TailPrefetch {
-    /// When the running leader last sent a fragment or a sign of life.
+    /// The running slot, and when that began or its leader last sent a fragment or a sign of life.
+    running: Slot,
     leader_heard_at: Moment,
     /// The slot whose gateways it has told, and of which tip.
     told: Option<(Slot, FragmentId)>,
@@ -47,8 +50,13 @@ impl TailPrefetch {
     }
 
     /// As a witness whose last receipt was for `tip`. `wish` is the slot that it wants next, if that is above it.
-    pub fn tell(&mut self, Base { ctx, chain, .. }: &mut Base, peers: &PeerTable, tip: FragmentId, wish: Slot) {
-        if ctx.since(self.leader_heard_at) < SILENCE || chain.best().header.closing {
+    /// A slot that `is_dead` is about to be sealed, even if its leader is heard.
+    pub fn tell(&mut self, base: &mut Base, peers: &PeerTable, tip: FragmentId, wish: Slot, is_dead: bool) {
+        let Base { ctx, chain, repair, .. } = base;
+        if std::mem::replace(&mut self.running, chain.running()) != self.running {
+            self.hear_leader(ctx);
+        }
+        if !(is_dead || ctx.since(self.leader_heard_at) >= SILENCE) || chain.best().header.closing {
             return;
         }
         let (first, since) = (wish.max(tip.position.slot + 1), ctx.now.saturating_sub(ALIVE_FOR));
@@ -56,6 +64,7 @@ impl TailPrefetch {
             return;
         };
         if self.told.replace((next, tip)) != Some((next, tip)) {
+            repair.successor = next;
             let to = ctx.duty(next).into_iter().flat_map(|duty| duty.witnesses.into_iter().chain([duty.leader]));
             ctx.send(to, Delivery::Urgent, Message::Tail { tip });
         }
@@ -68,11 +77,14 @@ impl TailPrefetch {
                 && tip.position > chain.held().position()
                 && chain.connected(&tip.hash).is_none()
         };
-        self.tips.retain(|_, (tip, at)| is_open(tip) && ctx.since(*at) < ASK_FOR);
+        self.tips.retain(|_, (_, at)| ctx.since(*at) < ASK_FOR);
         self.fetching.take_if(|(tip, _, since)| !is_open(tip) || ctx.since(*since) >= SWITCH_AFTER);
-        if self.fetching.is_none() {
-            // The first to name a tip is the nearest.
-            let best = self.tips.iter().max_by_key(|(_, (tip, at))| (tip.position, std::cmp::Reverse(*at)));
+        if self.fetching.is_none() && self.tips.len() >= LEAST_TELLERS {
+            // A holder nearby is quickest, and a hash spreads the askers over those.
+            let zone = |id| ctx.schedule.member(id).map(|member| member.whole_zone());
+            let rank = |id| (zone(id) == ctx.me.and_then(zone), Hash::tagged("tail holder", &(ctx.me, id)));
+            let open = self.tips.iter().filter(|(_, (tip, _))| is_open(tip));
+            let best = open.max_by_key(|(id, (tip, _))| (tip.position, rank(**id)));
             self.fetching = best.map(|(holder, (tip, _))| (*tip, *holder, ctx.now));
         }
         if let Some((tip, holder, _)) = self.fetching

@@ -154,6 +154,8 @@ pub(crate) struct Repair {
     /// Where each bundle ends that the relay has brought above a gap, and when it came. Lowest first.
     ahead: VecDeque<(Position, Moment)>,
     usual_lag: Span,
+    /// The slot that this witness expects to take over from its own.
+    pub successor: Slot,
     /// Of the bytes served to followers, and to gateways.
     serving: [RateLimiter; 2],
 }
@@ -423,8 +425,10 @@ impl Repair {
                 // A handoff may wait for what is not saved or has only just been. Catching up must not fill the line.
                 let is_unsaved =
                     answer.fragments.last().is_some_and(|last| last.id().position > chain.held().position());
+                let takes_over = |id| self.successor > chain.running() && is_on_duty(ctx, self.successor, id);
+                let is_awaited = |id| is_unsaved || bytes < RECENT_BYTES || takes_over(id);
                 let delivery =
-                    if class == 1 && (is_unsaved || bytes < RECENT_BYTES) { Delivery::Urgent } else { Delivery::Bulk };
+                    if ctx.schedule.id_of(&to).is_some_and(is_awaited) { Delivery::Urgent } else { Delivery::Bulk };
                 ctx.send_keys(vec![to], delivery, Message::Log(answer));
             }
         }

@@ -146,6 +146,8 @@ pub(crate) struct Outbox {
     queue: VecDeque<Item>,
     /// The slot that extends the log. No leader can order what has expired before it.
     running: Slot,
+    /// This gateway has sealed the slots below this one.
+    pub sealed: Slot,
     /// The offsets of the first item, and of the first one that is waiting and can still be ordered.
     front: u64,
     first_waiting: u64,
@@ -184,6 +186,7 @@ impl Outbox {
             wants_signed: false,
             queue: VecDeque::new(),
             running: Slot(0),
+            sealed: Slot(0),
             front: 0,
             first_waiting: 0,
             saved_end: 0,

@@ -241,7 +241,9 @@ impl Leader {
         }
         let takes_more = has_room && chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
-        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES.max(unsaved_bytes / 16));
+        // A backlog behind a full window would otherwise be cut into crumbs, one for each fragment that is saved.
+        let full = ready_bytes.min(room) >= FULL_BYTES.max(unsaved_bytes / 16);
+        let busy = takes_more && !intake.is_empty();
         let period = if full { Span::ZERO } else { cut_period(ctx, self.unsaved.len()) };
         let due_at = if busy { self.cut_at + period } else { self.next_heartbeat(ctx, chain) };
         if !(closing || self.proposer.is_opening() || ctx.now >= due_at) {

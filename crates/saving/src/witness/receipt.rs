@@ -92,10 +92,14 @@ impl ReceiptSender {
                 }
                 Verdict::NotYet => {
                     let tip = scope.chain.missing(&id.hash)?;
-                    let has_begun = witness.receipts().contains_key(&slot);
-                    let wait = if has_begun { REORDER_WAIT } else { 2 * GAP_WAIT };
+                    // The leader has sent this witness every fragment of its slot, and short ones overtake long ones.
+                    let is_overtaken = scope.chain.ancestry(&id.hash).last().is_some_and(|link| {
+                        let lowest = link.fragment.id().position;
+                        lowest.slot == slot && lowest.sequence > 0
+                    });
+                    let wait = if is_overtaken { REORDER_WAIT } else { 2 * GAP_WAIT };
                     // What a takeover has adopted is not on its way.
-                    let is_coming = has_begun || permit.sealed() < slot;
+                    let is_coming = is_overtaken || permit.sealed() < slot;
                     let wait = if is_coming { wait + scope.ctx.uplink.slack() } else { wait };
                     // Where lines are narrow, ten answers would take the leader's for longer than a takeover may last.
                     let duty = scope.ctx.duty(slot).filter(|_| scope.ctx.uplink.is_narrow());

@@ -19,6 +19,9 @@ const MAX_PROBE_WAIT: Span = Span::from_ms(200);
 const MAX_PROBES: u32 = 10;
 /// A hub is left if a batch has not reached the leader after this and a round trip. That is checked as often.
 const MAX_HUB_DELAY: Span = Span::from_ms(100);
+/// During a takeover a gateway gathers each batch for a round trip, up to this. Nothing is ordered meanwhile, and those who
+/// are next on duty have a tail and a backlog to read.
+const MAX_TAKEOVER_PERIOD: Span = Span::from_ms(12);
 const BATCH_BYTES: usize = 32 * 1024;
 
 #[derive(Default)]
@@ -92,6 +95,7 @@ impl Outbox {
 
     /// Sends what is new to the leaders of `running` and of `next`, and asks the running one about what it has not taken.
     /// Unless that one is `leaving`, it will order most of what goes to both, so the next one's witnesses need no copy.
+    /// Nor do those of a sealed slot, which seldom orders any more.
     pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>, leaving: bool) {
         self.streams.retain(|slot, _| [running, next].contains(&Some(*slot)));
         if self.streams.values().any(|stream| stream.probes > MAX_PROBES) {
@@ -102,8 +106,10 @@ impl Outbox {
         if self.is_idle() {
             return;
         }
+        let is_taking_over = self.sealed > self.running;
+        let least_period = if is_taking_over { ctx.distance.round_trip.min(MAX_TAKEOVER_PERIOD) } else { Span::ZERO };
         // A driver gathers for a whole period, and what it brings must not wait a moment more.
-        let flush_at = self.flushed_at + self.route.batch_period(ctx) * 3 / 4;
+        let flush_at = self.flushed_at + least_period.max(self.route.batch_period(ctx) * 3 / 4);
         for slot in running.into_iter().chain(next) {
             let small_window = (ctx.uplink.is_in_doubt && Some(slot) == running).then_some(SMALL_FIRST_BYTES);
             let mut stream = self.streams.remove(&slot).unwrap_or(Stream { small_window, ..Stream::default() });
@@ -130,12 +136,13 @@ impl Outbox {
             let most = if Some(slot) == next { self.opening_window(ctx) } else { WINDOW_BYTES };
             let most = stream.small_window.unwrap_or(most);
             let window = (2 * self.send_window_bytes(ctx)).min(most);
+            let is_backlog = is_taking_over && stream.sent == 0;
             while stream.sent < self.end() && stream.in_flight_bytes < window {
-                if ctx.now < flush_at {
+                if ctx.now < flush_at && !is_backlog {
                     self.next_flush = Some(flush_at);
                     break;
                 }
-                let spare = Some(slot) == next && !leaving;
+                let spare = slot < self.sealed || (Some(slot) == next && !leaving);
                 let copying = if spare || ctx.leads(slot) { Copying::None } else { Copying::NotInlined };
                 let (end, bytes) = self.send_batch(ctx, slot, stream.sent..self.end(), most, copying);
                 stream.in_flight.push_back((end, bytes));
