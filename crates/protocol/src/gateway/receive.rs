@@ -50,7 +50,10 @@ impl Gateway {
     /// Takes a message from the leader of `slot` as a sign of life, if it is one.
     fn hear_leader(&mut self, Base { ctx, chain, .. }: &Base, slot: Slot, message: &Message) {
         let is_for_all = matches!(message, Message::Certified { .. } | Message::Working { .. });
-        if slot == chain.running() && (is_for_all || matches!(message, Message::Propose { .. } | Message::Compact(_))) {
+        // A new leader's witnesses hear it for a round trip or more before its slot runs.
+        let is_proposal = matches!(message, Message::Propose { .. } | Message::Compact(_));
+        let is_new = slot > chain.running() && (is_proposal || self.saving.witness.receipts().contains_key(&slot));
+        if (slot == chain.running() || is_new) && (is_for_all || is_proposal) {
             self.tail_prefetch.hear_leader(ctx);
         }
         if ctx.leads(slot) && matches!(message, Message::Certified { .. }) {

@@ -22,8 +22,7 @@ const SWITCH_AFTER: Span = Span::from_ms(25);
 
 #[derive(Default)]
 pub(crate) struct TailPrefetch {
-    /// The running slot, and when that began or its leader last sent a fragment or a sign of life.
-    running: Slot,
+    /// When the leader that it witnesses last sent a fragment or a sign of life.
     leader_heard_at: Moment,
     /// The slot whose gateways it has told, and of which tip.
     told: Option<(Slot, FragmentId)>,
@@ -53,9 +52,6 @@ impl TailPrefetch {
     /// A slot that `is_dead` is about to be sealed, even if its leader is heard.
     pub fn tell(&mut self, base: &mut Base, peers: &PeerTable, tip: FragmentId, wish: Slot, is_dead: bool) {
         let Base { ctx, chain, repair, .. } = base;
-        if std::mem::replace(&mut self.running, chain.running()) != self.running {
-            self.hear_leader(ctx);
-        }
         if !(is_dead || ctx.since(self.leader_heard_at) >= SILENCE) || chain.best().header.closing {
             return;
         }

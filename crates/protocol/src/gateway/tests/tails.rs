@@ -24,7 +24,12 @@ impl Rig {
 
 #[test]
 fn a_new_leader_is_not_silent_for_the_time_before_its_slot_ran() {
-    let (mut rig, tip) = witness(0);
+    let mut rig = Rig::among(24).into_voting();
+    (0..24).for_each(|id| rig.hear(id, Message::Presence(Presence { serial: 1, ..Presence::default() })));
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &[]);
+    let tip = fragment.id();
+    rig.hear(rig.leader, Message::Propose { fragment, origins: Vec::new() });
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
     assert_eq!([0, 40, 10].map(|ms| rig.tells_after(ms * MS, tip, false)), [false, false, true]);
 }
 
