@@ -15,8 +15,7 @@ const MAX_LEAD_MS: u64 = 200;
 
 /// How long before its slot a successor begins. Each sign is a send to every gateway, so a near one begins late.
 pub(crate) fn lead_ms(ctx: &Context) -> u64 {
-    let distance = ctx.saving.distance;
-    (2 * distance.round_trip.max(distance.present_round_trip)).ms().min(MAX_LEAD_MS)
+    (2 * ctx.saving.distance.round_trip).ms().min(MAX_LEAD_MS)
 }
 
 #[derive(Default)]
