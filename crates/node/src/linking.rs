@@ -61,7 +61,7 @@ impl Source for LinkReader {
         if due < u64::MAX {
             watch.at_most(Duration::from_micros(due.saturating_sub(now)));
         }
-        self.rest = (links.usual_round_trip().unwrap_or(0) / RESTS_PER_TRIP).clamp(RESTS.0, RESTS.1);
+        self.rest = (links.usual_round_trip().unwrap_or(0) * tidewater_protocol::trial::get("rest", 4) / 4 / RESTS_PER_TRIP).clamp(RESTS.0, 3 * RESTS.1);
         if 3 * self.spacing < 2 * self.rest && now < self.found_at + self.rest {
             watch.at_most(Duration::from_micros(self.found_at + self.rest - now));
         } else {

@@ -29,3 +29,4 @@ pub use tidewater_saving::{
 };
 pub use tidewater_time::{Moment, Span};
 pub use unready::UnreadyReason;
+pub use tidewater_time::trial;

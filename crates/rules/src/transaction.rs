@@ -354,8 +354,12 @@ impl Entries {
     /// Checks the chain and signature of every entry of `lists`, in one batch. If all pass, no later check costs anything.
     pub fn check_together(chain: &ChainId, lists: &[&Entries]) -> Result<(), Invalid> {
         let mut batch = Batch::default();
-        lists.iter().try_for_each(|entries| entries.collect(chain, &mut batch))?;
+        let mut firsts = std::collections::BTreeMap::<Hash, Vec<Hash>>::new();
+        let is_new = |entries: &&Entries| entries.ids.first().is_some_and(|id| firsts.insert(*id, entries.ids.clone()).as_ref() != Some(&entries.ids));
+        let new = Vec::from_iter(lists.iter().copied().filter(is_new));
+        new.iter().try_for_each(|entries| entries.collect(chain, &mut batch))?;
         batch.verify(chain)?;
+        verified::note_submitted(&chain.hash, new.iter().flat_map(|entries| &entries.ids));
         lists.iter().for_each(|entries| entries.checked.set());
         Ok(())
     }

@@ -12,7 +12,7 @@ use crate::{Hash, SignatureCheck};
 /// About a third of a second of all that a witness sees.
 const PLACES: usize = 1_024;
 /// Several round trips of the busiest gateway's submissions.
-const SUBMITTED_PLACES: usize = 8_192;
+const SUBMITTED_PLACES: usize = 16_384;
 
 static VERIFIED: OnceLock<Verified> = OnceLock::new();
 static SUBMITTED: OnceLock<Submitted> = OnceLock::new();

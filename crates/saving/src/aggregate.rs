@@ -131,6 +131,11 @@ impl Aggregator {
         {
             if let Some((fragment, origins)) = self.pending.remove(&saved.id()) {
                 for origin in origins {
+                    let has_signed = certificate.signatures.iter().any(|(id, _)| *id == origin.aggregator);
+                    let second = tidewater_time::trial::get("second", 1);
+                    if Some(origin.aggregator) != ctx.me && (second == 0 || (second == 2 && has_signed)) {
+                        continue;
+                    }
                     let placed =
                         Message::placed(&fragment, &origin, certificate.signatures.clone(), later.clone().into());
                     let delivery =

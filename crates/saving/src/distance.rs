@@ -65,28 +65,28 @@ impl Distance {
 
     /// The same where batches are pooled, or are few for their bytes.
     pub(crate) fn short_batch_period(self) -> Span {
-        let twelfths = if self.gateways <= FEW_GATEWAYS { 4 } else { 3 + 2 * u64::from(self.loss.is_heavy_in_runs()) };
+        let twelfths = if self.gateways <= FEW_GATEWAYS { 4 } else { tidewater_time::trial::get("batch", 3) + 2 * u64::from(self.loss.is_heavy_in_runs()) };
         self.period(twelfths, BATCH_PERIODS) + self.easing()
     }
 
     /// The longest time between a hub's pools. Its next receipt is overdue by then, though syncs vary.
     pub(crate) fn pool_period(self) -> Span {
-        self.cut_period() * 7 / 4
+        self.cut_period() * tidewater_time::trial::get("pool", 7) / 4
     }
 
     /// The least time between a leader's fragments. Each costs everyone on duty ten sends, and more with many gateways to answer.
     pub fn cut_period(self) -> Span {
-        self.period(3 + u64::from(self.gateways > MANY_GATEWAYS), CUT_PERIODS) + self.easing() / 4
+        self.period(tidewater_time::trial::get("cut", 3 + u64::from(self.gateways > MANY_GATEWAYS)), CUT_PERIODS) + self.easing() * tidewater_time::trial::get("cutease", 1) / 4
     }
 
     fn easing(self) -> Span {
-        let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
+        let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * tidewater_time::trial::get("sound", 7) / 2));
         if self.gateways > MANY_GATEWAYS { MAX_EASING.min(excess / 3) } else { Span::ZERO }
     }
 
     /// How long a second hub waits for the first one's pool. Under overload, early repeats would add to it.
     pub(crate) fn hub_patience(self) -> Span {
-        self.pool_period() + HUB_MARGIN + self.easing()
+        (self.pool_period() + HUB_MARGIN + self.easing()) * tidewater_time::trial::get("hubp", 4) / 4
     }
 
     /// Whether its users' waits are about what the distance explains. Only then does a sudden delay point to one machine, and not

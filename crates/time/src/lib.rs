@@ -6,6 +6,7 @@
 mod every;
 mod moving_average;
 mod rate_limiter;
+pub mod trial;
 
 use std::ops::{Add, AddAssign, Div, Mul, Sub};
 

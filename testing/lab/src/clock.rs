@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+pub static START: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+
 pub fn unix_micros() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }

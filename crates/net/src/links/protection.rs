@@ -49,7 +49,7 @@ pub struct Protection {
 }
 
 pub fn aim(is_sure: bool) -> Aim {
-    if is_sure { Aim::FirstSend } else { Aim::LightFirstSend }
+    if is_sure { Aim::FirstSend } else if tidewater_time::trial::get("lean", 0) > 0 { Aim::Lean } else { Aim::LightFirstSend }
 }
 
 /// The parity for `symbols` that leave together. It is of no use to them where a loss takes a whole send.

@@ -75,7 +75,7 @@ impl Stream {
         if let Some(backlog) = backlog.take_if(|backlog| !needs_echoes(loss) && backlog.is_loose(room)) {
             loose.clear();
             backlog.cut(now, 0, room, loose, &mut plan.cut);
-            plan.redundant = step.path.thin(parity_beside(loss, Aim::Sure, 1).min(MAX_FACTOR - 1), true);
+            plan.redundant = step.path.thin(parity_beside(loss, Aim::Sure, 1).min(tidewater_time::trial::get("once", MAX_FACTOR as u64) as usize - 1), true);
             let copies = 1 + plan.redundant as u8;
             plan.add((0..copies).map(|copy| Content::Loose { copy, copies }), loose.len());
         }

@@ -23,7 +23,7 @@ use self::pooling::{Hubs, Pooling};
 use crate::{Context, Peers, distance::FEW_GATEWAYS};
 
 /// From this rate on, a gateway's batches fill datagrams by themselves. A hub would save little, and have much to send.
-const HEAVY_BYTES_PER_S: u64 = 300_000;
+
 /// Such a gateway sends more often, as long as each batch has this much.
 const FILLED_BYTES: u64 = 2_400;
 /// A larger batch has a large transaction, which would hold up the rest of a pool.
@@ -85,13 +85,13 @@ impl Route {
     }
 
     fn hubs(&self, ctx: &Context, slot: Slot) -> Option<Hubs> {
-        let is_light = u64::from(self.bytes_per_s(ctx.now)) < HEAVY_BYTES_PER_S && self.pooled.debt(ctx.now) < BURST;
+        let is_light = u64::from(self.bytes_per_s(ctx.now)) < tidewater_time::trial::get("heavy", 300) * 1000 && self.pooled.debt(ctx.now) < BURST;
         self.pooling.hubs(ctx, slot).filter(|hubs| is_light || hubs.second.is_none())
     }
 
     /// The least time between its batches.
     pub fn batch_period(&self, ctx: &Context) -> Span {
-        let filled_in = Span::from_ms(1_000) * FILLED_BYTES / u64::from(self.bytes_per_s(ctx.now)).max(1);
+        let filled_in = Span::from_ms(1_000) * tidewater_time::trial::get("fill", FILLED_BYTES) / u64::from(self.bytes_per_s(ctx.now)).max(1);
         let short = ctx.distance.short_batch_period();
         if self.has_hubs { short } else { filled_in.max(short).min(ctx.distance.batch_period()) }
     }
@@ -104,7 +104,7 @@ impl Route {
             return Way::Inlined;
         }
         let Some(hubs) = self.hubs(ctx, slot).filter(|_| bytes <= MAX_POOLED_BYTES) else { return Way::Copied };
-        self.pooled.charge(ctx.now, hubs.second.map_or(0, |_| bytes as u64), 2 * HEAVY_BYTES_PER_S);
+        self.pooled.charge(ctx.now, hubs.second.map_or(0, |_| bytes as u64), 2000 * tidewater_time::trial::get("heavy", 300));
         Way::Pooled(hubs)
     }
 
@@ -175,7 +175,7 @@ fn allowance(ctx: &Context, presences: &[(GatewayId, &Presence)], gateways: usiz
     let share = line / 100 * if is_short { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
     // The relay takes half as much again as the log.
     let budget = ctx.loss.payload_of(share).saturating_sub(ctx.uplink.log_bytes_per_s * 3 / 2);
-    budget / (duty.witnesses.len() * gateways.max(1)) as u64
+    budget * tidewater_time::trial::get("inline", 1) / (duty.witnesses.len() * gateways.max(1)) as u64
 }
 
 /// The few gateways whose copies take so much of their lines that the relay would not fit beside them.

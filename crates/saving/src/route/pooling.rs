@@ -74,6 +74,6 @@ impl Hubs {
         };
         batch.tag = batch.tag_under(&secret, slot);
         ctx.send([self.first], Delivery::Urgent, Message::ToHub { slot, batch: batch.clone(), spare_for: None });
-        ctx.send(self.second, Delivery::LatestOnly, Message::ToHub { slot, batch, spare_for: Some(self.first) });
+        ctx.send(self.second.filter(|_| tidewater_time::trial::get("spare", 1) > 0), Delivery::LatestOnly, Message::ToHub { slot, batch, spare_for: Some(self.first) });
     }
 }

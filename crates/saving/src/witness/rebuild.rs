@@ -50,7 +50,7 @@ impl Copies {
     pub fn expect(&mut self, ctx: &Context, compact: Arc<CompactFragment>) {
         let header = compact.header.header;
         let Entry::Vacant(vacant) = self.waiting.entry(header.sequence) else { return };
-        let waiting = vacant.insert(Waiting::new(compact, ctx.now + PATIENCE.max(ctx.distance.batch_period() * 4 / 3)));
+        let waiting = vacant.insert(Waiting::new(compact, ctx.now + PATIENCE.max(ctx.distance.batch_period() * 4 / 3) * tidewater_time::trial::get("ask", 4) / 4));
         waiting.gather(|_, share| {
             let own = self.by_sender.get_mut(&share.gateway).and_then(|own| own.take(&header, share));
             own.or_else(|| self.hubs.iter().find_map(|hub| self.by_sender.get_mut(hub)?.take(&header, share)))

@@ -186,7 +186,7 @@ impl Tally {
             let answer = sent.saved.filter(|(_, promised)| Some(*promised) == index);
             slot.first_answer_us = answer.map(|(at_us, _)| at_us).into_iter().chain(slot.first_answer_us).min();
         }
-        let second = self.by_second.entry(measured_us / 1_000_000).or_default();
+        let second = self.by_second.entry(tidewater_protocol::trial::variant_at((crate::clock::START.load(std::sync::atomic::Ordering::Relaxed) + sent.offer.due_us) / 1000).unwrap_or(measured_us / 1_000_000)).or_default();
         second.waits.add_wait(wait_us);
         second.ever_refused += u64::from(sent.refusals > 0);
         self.by_gateway.entry(sent.offer.gateway).or_default().add_wait(wait_us);

@@ -50,6 +50,8 @@ impl From<&Histogram> for Percentiles {
 
 #[derive(Debug, Serialize)]
 pub struct Second {
+    pub p90: Option<f64>,
+    pub p97: Option<f64>,
     pub second: u64,
     pub offered: u64,
     pub saved: u64,
@@ -282,6 +284,8 @@ impl Report {
             let of = tally.by_second.get(&second).cloned().unwrap_or_default();
             let Percentiles { p50, p99, max, .. } = Percentiles::from(&of.waits);
             Second {
+                p90: of.waits.quantile_ms(0.9),
+                p97: of.waits.quantile_ms(0.97),
                 second,
                 offered: of.waits.count(),
                 saved: of.waits.ended(),

@@ -130,6 +130,7 @@ impl Run {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
         let (keepers, chain) = (Keepers::start(&layout)?, Chain::watch(runtime.handle(), &layout.genesis));
         end_on_signal(&runtime, &keepers, &data)?;
+        crate::clock::START.store(planned_ms * 1000, std::sync::atomic::Ordering::Relaxed);
         let (clock, (history, live)) = (Clock::starting_at(planned_ms * 1000), Default::default());
         let mut run = Run {
             layout,
@@ -178,6 +179,7 @@ impl Run {
         let earliest_us = (unix_micros() + 200_000 + lead_us).max(planned_ms * 1000) + warmup_us;
         self.clock =
             Clock::starting_at(genesis.slot_start_ms(genesis.slot_at(earliest_us / 1000) + 1) * 1000 - warmup_us);
+        crate::clock::START.store(self.clock.start_unix_us, std::sync::atomic::Ordering::Relaxed);
         Ok(())
     }
 
