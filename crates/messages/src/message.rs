@@ -205,13 +205,13 @@ pub enum Message {
 }
 
 impl Message {
-    /// Whether it only brings users' transactions for a slot before `running`, and so is not worth a check.
-    pub fn is_stale_batch(&self, running: Slot) -> bool {
+    /// Whether it only brings users' transactions for a slot before that of the last `held` fragment. Those are not worth a check.
+    pub fn is_stale_batch(&self, held: Slot) -> bool {
         let is_batch = matches!(
             self,
             Message::Forward { .. } | Message::Pool { .. } | Message::Adopted { .. } | Message::Supply { .. }
         );
-        is_batch && self.slot() < Some(running)
+        is_batch && self.slot() < Some(held)
     }
 
     /// The slot that it belongs to, if it is of no use outside that slot's own state.

@@ -242,3 +242,13 @@ fn a_witness_that_is_known_to_be_down_never_collects() {
     routes.pass_over(|id| id == me);
     assert!((0..8).all(|gateway| routes.aggregator(&ctx.saving, gateway) != me));
 }
+
+/// A compact fragment may be evidence of a lie, so it is checked however old it is.
+#[test]
+fn only_batches_of_past_slots_are_dropped_unchecked() {
+    let rig = Rig::voting();
+    let all = rig.transactions(1, 10);
+    let (batch, compact) = (copy(0, &all[0]), Message::Compact(compacted(&rig, &all).1));
+    let is_dropped = |(message, held): (&Message, u64)| message.is_stale_batch(Slot(held));
+    assert_eq!([(&batch, 1), (&batch, 2), (&compact, 2)].map(is_dropped), [false, true, false]);
+}
