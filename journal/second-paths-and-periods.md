@@ -39,7 +39,7 @@ The machines had four cores and IFMA, and the clients hedged. Other guests took 
 | **and cut 6, batch 4, rests of half the length** | **32.3 / 39.6 / 53** | **33.3 / 41.6 / 53** |
 
 **Our wrong guess** was that one of these would stand out. Half as many messages, or no second path at all, move the median by 1 ms and the p99 by less than two runs differ.
-What repeats is small: racing hubs had the shorter p99 in eight of nine pairs, and shorter rests took about 1 ms off the median each time.
+What repeats is small: eleven of the twelve cells with racing hubs had a shorter p99 than their run's control, of which there are only three, and shorter rests took about 1 ms off the median each time.
 
 ## On one machine
 
