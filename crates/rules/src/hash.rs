@@ -9,8 +9,26 @@ use sha2::{Digest, Sha256};
 
 /// The same function, with ways to hash several messages at once.
 pub(crate) type ManySha256 = commonware_cryptography::Sha256;
-/// Fewer messages than this gain nothing from it.
-pub(crate) const MANY_MESSAGES: usize = 8;
+
+/// Whether [`ManySha256::hash_many`] gains by runs of so many messages of one length. With AVX-512 it hashes sixteen at once.
+pub(crate) fn fills_lanes(run: usize) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    let has_lanes = is_x86_feature_detected!("avx512f");
+    #[cfg(not(target_arch = "x86_64"))]
+    let has_lanes = false;
+    has_lanes && run >= 8
+}
+
+/// The digests of messages that are in order of length.
+fn digests(by_length: &[&[u8]]) -> Vec<[u8; 32]> {
+    #[cfg(target_arch = "x86_64")]
+    if !fills_lanes(by_length.len() / by_length.chunk_by(|one, next| one.len() == next.len()).count())
+        && let Some(digests) = tidewater_sigcheck::sha256_each(by_length)
+    {
+        return digests;
+    }
+    ManySha256::hash_many(by_length, &Sequential).into_iter().map(|digest| digest.0).collect()
+}
 
 /// Defines a fixed-size byte string that prints as hex, and reads it in either case, with or without `0x`.
 macro_rules! hex_bytes {
@@ -70,17 +88,17 @@ impl Hash {
         Hash(Sha256::digest(bytes).into())
     }
 
-    /// [`Hash::of`] each message. With AVX-512, sixteen of the same length are hashed at once.
+    /// [`Hash::of`] each message, several at a time.
     pub(crate) fn of_each(messages: &[&[u8]]) -> Vec<Hash> {
-        if messages.len() < MANY_MESSAGES {
+        if messages.len() < 4 {
             return messages.iter().map(|message| Hash::of(message)).collect();
         }
         let mut order: Vec<usize> = (0..messages.len()).collect();
         order.sort_unstable_by_key(|&n| messages[n].len());
         let by_length: Vec<&[u8]> = order.iter().map(|&n| messages[n]).collect();
         let mut hashes = vec![Hash::ZERO; messages.len()];
-        for (n, digest) in order.into_iter().zip(ManySha256::hash_many(&by_length, &Sequential)) {
-            hashes[n] = Hash(digest.0);
+        for (n, digest) in order.into_iter().zip(digests(&by_length)) {
+            hashes[n] = Hash(digest);
         }
         hashes
     }

@@ -10,18 +10,24 @@ use commonware_parallel::Sequential;
 
 use crate::{
     Hash,
-    hash::{MANY_MESSAGES, ManySha256},
+    hash::{ManySha256, fills_lanes},
 };
 
 /// Overwrites the first of `nodes` with the level above them, and says how many those are.
 fn climb(nodes: &mut [Hash]) -> usize {
     let pairs = nodes.len() / 2;
-    if pairs < MANY_MESSAGES {
-        (0..pairs).for_each(|n| nodes[n] = Hash(ManySha256::hash(&[&nodes[2 * n].0, &nodes[2 * n + 1].0]).0));
-    } else {
+    if fills_lanes(pairs) {
         let joined: Vec<[u8; 32]> = nodes.iter().map(|node| node.0).collect();
         let digests = ManySha256::hash_many(joined.as_flattened().as_chunks::<64>().0, &Sequential);
         nodes.iter_mut().zip(digests).for_each(|(node, digest)| node.0 = digest.0);
+    } else {
+        // Two parents at once take little longer than one. An odd one is hashed beside itself.
+        for first in (0..pairs).step_by(2) {
+            let second = (first + 1).min(pairs - 1);
+            let [one, other] = [first, second].map(|n| [&nodes[2 * n].0[..], &nodes[2 * n + 1].0[..]]);
+            let digests = ManySha256::hash_pair(&one, &other, &Sequential);
+            (nodes[first], nodes[second]) = (Hash(digests.0.0), Hash(digests.1.0));
+        }
     }
     if nodes.len() % 2 == 1 {
         nodes[pairs] = nodes[2 * pairs];

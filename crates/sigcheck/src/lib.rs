@@ -1,4 +1,4 @@
-//! Checks Ed25519 signatures under the ZIP-215 rules, on x86 processors with AVX2 or AVX-512.
+//! Checks Ed25519 signatures under the ZIP-215 rules, on x86 processors with AVX2 or AVX-512. It also hashes transactions for their ids.
 //!
 //! Its running time depends on its input, so it is for public data only. It cannot sign and never sees a secret key.
 
@@ -20,11 +20,14 @@ mod integers;
 #[expect(unsafe_code)]
 mod lanes;
 mod scalar;
+#[expect(unsafe_code)]
+mod sha256;
 mod weight;
 
 use smallvec::SmallVec;
 
 use crate::scalar::Factor;
+pub use crate::sha256::sha256_each;
 
 /// A list that stays on the stack for a small batch. In a node that has just woken, each allocation misses the cache.
 type Few<T> = SmallVec<[T; 8]>;
