@@ -1,6 +1,8 @@
 //! Sealing and opening a session's datagrams. Each kind of datagram has its own numbers, and so its own nonces.
+//!
+//! The cipher is `ring`'s, since AWS-LC uses the wide AES instructions only on processors with AVX-512. See journal/hashes-and-ciphers.md.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 use crate::wire::{Kind, PREFIX_BYTES, SEALED_HEADER_BYTES, prefix};
 
