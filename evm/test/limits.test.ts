@@ -6,11 +6,18 @@ import { type IncomingMessage, request } from "node:http";
 import { test } from "node:test";
 
 import { Devnet, until } from "@tidewater/testing";
-import { createPublicClient, type Hex, type RpcTransactionReceipt as Receipt, toHex, webSocket } from "viem";
+import {
+  createPublicClient,
+  getContractAddress,
+  type Hex,
+  type RpcTransactionReceipt as Receipt,
+  toHex,
+  webSocket,
+} from "viem";
 
 import { Copy } from "./copy.js";
 import { PATIENCE_MS } from "./programs.js";
-import { type Answer, call, funded, payment, post, range } from "./wallet.js";
+import { type Answer, call, creation, funded, payment, post, range } from "./wallet.js";
 
 const batchOf = (count: number, method: string, ...params: unknown[]) =>
   JSON.stringify(range(count).map((id) => ({ id, method, params })));
@@ -94,22 +101,28 @@ test("an adapter's limits", async (t) => {
     await open("other").subscribe("logs", quiet);
   });
 
-  await t.test("a block with too many logs ends the subscriptions to logs, and none to heads", async () => {
-    const [heads, logs] = [open("heads"), open("logs")];
-    await Promise.all([heads.subscribe("newHeads"), logs.subscribe("logs", { address: funded(0).address })]);
-    // It logs 40,000 times.
+  await t.test("a block with too many logs ends only the subscriptions that would miss one", async () => {
+    const [heads, all, quiet] = [open("heads"), open("all"), open("quiet")];
+    // Each round makes three contracts that log 40,000 times, and one that logs once.
     const terms = { to: null, data: "0x5b5f5fa05a6103e8105f5700", gas: 16_500_000n } as const;
+    const address = range(100).map((round) =>
+      getContractAddress({ from: funded(0).address, nonce: BigInt(4 * round + 3) }),
+    );
+    await Promise.all([heads.subscribe("newHeads"), all.subscribe("logs"), quiet.subscribe("logs", { address })]);
     let [nonce, last] = [0, 0];
-    const isClosed = async () => {
+    const isFlooded = async () => {
       const raws = await Promise.all(range(3).map(() => payment(funded(0), funded(0).address, nonce++, terms)));
+      raws.push(await creation(funded(0), nonce++));
       await Promise.all(raws.map((raw) => call(copy.url, "eth_sendRawTransaction", raw)));
-      const small = await payment(funded(0), funded(0).address, nonce++);
-      last = Number((await call<Receipt>(copy.url, "eth_sendRawTransactionSync", small)).blockNumber);
-      await call(copy.url, "eth_getBlockByNumber", toHex(last), false);
-      return logs.heard.isClosed;
+      const { blockNumber, logs } = await call<Receipt>(copy.url, "eth_sendRawTransactionSync", raws.at(-1));
+      last = Number(blockNumber);
+      await call(copy.url, "eth_getBlockByNumber", blockNumber, false);
+      return Number(logs[0]?.logIndex) > 110_000;
     };
-    await until("the socket to close", isClosed, PATIENCE_MS);
+    await until("a block with too many logs", isFlooded, PATIENCE_MS);
+    await until("the socket to close", () => all.heard.isClosed, PATIENCE_MS);
+    await until("the quiet logs", () => quiet.heard.isClosed || quiet.heard.notices.length === nonce / 4, PATIENCE_MS);
     await until("a later head", () => heads.heard.notices.some(({ number }) => Number(number) > last), PATIENCE_MS);
-    assert(!heads.heard.isClosed);
+    assert.deepEqual([heads.heard.isClosed, quiet.heard.isClosed], [false, false]);
   });
 });

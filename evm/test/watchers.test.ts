@@ -181,3 +181,32 @@ test("many logs come in parts", async (t) => {
     assert.deepEqual(counts, [6_000, 6_000, 12_000, 6, 6, 0]);
   });
 });
+
+test("no answer has all logs of a flooded block, and a filter gives and removes them in parts", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  // Each logs a million bytes, and an answer has room for 33 of those.
+  const terms = { to: null, data: "0x620f42405fa0", gas: 16_000_000n } as const;
+  const flood = await Promise.all(range(40).map((nonce) => payment(funded(0), zeroAddress, nonce, terms)));
+  const [before, filter] = [await engine.add(), await call(engine.url, "eth_newFilter", {})];
+  const refusal = { code: -32005, message: /block 0x2 alone/ };
+  await engine.open();
+  await engine.extend(...flood);
+  await assert.rejects(call(engine.url, "eth_getLogs", { fromBlock: "pending", toBlock: "pending" }), refusal);
+  await assert.rejects(call(engine.url, "eth_getBlockReceipts", "pending"), refusal);
+  const { hash: blockHash } = await engine.close();
+  for (const query of [{ fromBlock: "0x0" }, { blockHash }])
+    await assert.rejects(call(engine.url, "eth_getLogs", query), refusal);
+  await assert.rejects(call(engine.url, "eth_getBlockReceipts", "0x2"), refusal);
+  const address = getContractAddress({ from: funded(0).address, nonce: 39n });
+  assert.equal((await call<Log[]>(engine.url, "eth_getLogs", { blockHash, address })).length, 1);
+
+  const poll = async () => {
+    const logs = await call<{ logIndex: Hex; removed: boolean }[]>(engine.url, "eth_getFilterChanges", filter);
+    return logs.map(({ logIndex, removed }) => (removed ? -1 - Number(logIndex) : Number(logIndex)));
+  };
+  assert.deepEqual([await poll(), await poll(), await poll()], [range(33), range(7, 33), []]);
+  await engine.choose(before.hash);
+  await engine.add();
+  assert.deepEqual([await poll(), await poll(), await poll()], [range(33, -40), range(7, -7), []]);
+});

@@ -1,6 +1,6 @@
 # A forced Ethereum transaction that waits for room is called dropped
 
-**Found by** the model that [made such transactions wait](forced-ethereum-transaction-is-crowded-out.md), which listed it (K96).
+**Found by** a model, and listed as K96. [An earlier fix](forced-ethereum-transaction-is-crowded-out.md) had left it.
 
 **How it showed.** `eth_getTransactionByHash` gave `null`, which a wallet takes for final, and the transaction ran later.
 

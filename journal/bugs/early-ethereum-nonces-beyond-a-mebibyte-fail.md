@@ -1,8 +1,8 @@
 # Early Ethereum nonces beyond 1 MiB fail
 
-**Found by** the model that [let early nonces wait](ethers-burst-gets-nonce-too-high.md), which listed it (K51).
+**Found by** a model, and listed as K51. [An earlier fix](ethers-burst-gets-nonce-too-high.md) had left it.
 
-**How it showed.** Of 25 large transactions that were batched with reads, those after the eighth failed with `nonce too high`. One account could also take the room of all.
+**How it showed.** Of 25 large transactions that were batched with reads, some failed with `nonce too high`. One account could also take the room of all.
 
 **Cause.** The adapter saved only as much as one slot lets wait. But an entry beyond that is simply skipped, and the adapters already keep it and send it again.
 

@@ -1,6 +1,6 @@
 # A gas estimate is too low for a block that comes late
 
-**Found by** the model that [moved estimates to the next block](ethereum-gas-is-estimated-in-the-last-block.md), which listed it (K70).
+**Found by** a model, and listed as K70. [An earlier fix](ethereum-gas-is-estimated-in-the-last-block.md) had left it.
 
 **How it showed.** A call whose work grows at some time, such as the end of a reward period, ran out of gas if a dead leader put its block past that time.
 

@@ -1,6 +1,6 @@
 # An Ethereum block's `gasUsed` is not what its receipts add up to
 
-**Found by** the models that made [size count for the base fee](full-ethereum-blocks-lower-the-base-fee.md) and [let forced transactions overrun](forced-ethereum-transaction-is-crowded-out.md). They listed it as K70.
+**Found by** a model, and listed as K70. It came with making [size count for the base fee](full-ethereum-blocks-lower-the-base-fee.md) and [letting forced transactions overrun](forced-ethereum-transaction-is-crowded-out.md).
 
 **Cause.** The header's `gasUsed` held the figure that the base fee follows: more than the sum in a block that is over half full by size, and less after an overrun.
 

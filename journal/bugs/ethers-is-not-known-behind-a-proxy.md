@@ -1,6 +1,6 @@
 # Ethers reuses a nonce behind a proxy that rewrites calls
 
-**Found by** the model that [held ethers' nonce](ethers-nonce-is-held-too-briefly.md), which listed it (K52).
+**Found by** a model, and listed as K52. [An earlier fix](ethers-nonce-is-held-too-briefly.md) had left it.
 
 **How it showed.** A second send within 250 ms failed with `nonce too low`.
 

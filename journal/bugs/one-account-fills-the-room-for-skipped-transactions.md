@@ -1,6 +1,6 @@
 # One account fills the room for skipped Ethereum transactions
 
-**Found by** the model that [derived what is pending from the log](../ethereum-pending-from-the-log.md), which listed it (K50).
+**Found by** a model, and listed as K50. [An earlier fix](../ethereum-pending-from-the-log.md) had left it.
 
 **How it showed.** 2,048 large transactions behind a gap, which never pay, had another account's skipped payment dropped.
 

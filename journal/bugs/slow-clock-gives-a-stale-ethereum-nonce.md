@@ -1,6 +1,6 @@
 # An adapter with a slow clock gives a stale nonce
 
-**Found by** the model that [derived what is pending from the log](../ethereum-pending-from-the-log.md), which listed it (K53).
+**Found by** a model, and listed as K53. [An earlier fix](../ethereum-pending-from-the-log.md) had left it.
 
 **How it showed.** One adapter gave a hash. The next gave the same nonce as `pending`, or `null` for that hash.
 

@@ -18,19 +18,33 @@ enum AnyOf<T> {
 }
 
 impl<T: AsRef<[u8]>> AnyOf<T> {
-    fn has(&self, value: &[u8]) -> bool {
-        let fits = |wanted: &Option<T>| wanted.as_ref().is_none_or(|wanted| wanted.as_ref() == value);
+    fn any(&self, is_there: impl Fn(&[u8]) -> bool) -> bool {
+        let fits = |wanted: &Option<T>| wanted.as_ref().is_none_or(|wanted| is_there(wanted.as_ref()));
         match self {
             AnyOf::One(wanted) => fits(wanted),
             AnyOf::Many(all) => all.is_empty() || all.iter().any(fits),
         }
     }
+
+    fn has(&self, value: &[u8]) -> bool {
+        self.any(|wanted| wanted == value)
+    }
 }
 
 impl Criteria {
+    pub fn takes_address(&self, address: &[u8]) -> bool {
+        self.address.as_ref().is_none_or(|wanted| wanted.has(address))
+    }
+
+    /// False if no log matches whose address and topics are all among those that `is_there` knows, as a bloom filter does.
+    pub fn may_match(&self, is_there: impl Fn(&[u8]) -> bool) -> bool {
+        self.address.iter().all(|wanted| wanted.any(&is_there))
+            && self.topics.iter().flatten().all(|wanted| wanted.any(&is_there))
+    }
+
     pub fn matches(&self, address: &[u8], topics: &[impl AsRef<[u8]>]) -> bool {
         let wanted = self.topics.as_deref().unwrap_or_default();
-        self.address.as_ref().is_none_or(|wanted| wanted.has(address))
+        self.takes_address(address)
             && wanted.len() <= topics.len()
             && wanted.iter().zip(topics).all(|(wanted, topic)| wanted.has(topic.as_ref()))
     }

@@ -9,7 +9,7 @@ mod folder;
 
 use std::{collections::HashMap, io, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration};
 
-use ethrex_common::{H256, U256};
+use ethrex_common::{H256, U256, types::BlockHeader};
 use ethrex_rpc::{
     RpcApiContext, RpcErr,
     types::block_identifier::{BlockIdentifier, BlockTag},
@@ -22,7 +22,8 @@ use tokio::{sync::Mutex, time::Instant};
 
 use self::folder::Folder;
 use crate::{
-    logs::{self, Criteria},
+    block_logs::{Budget, Closed},
+    logs::{self, Fields, Page},
     view::{View, lost_block},
 };
 
@@ -55,12 +56,15 @@ struct Installed {
 #[derive(Clone, Serialize, Deserialize)]
 struct Filter {
     /// A filter for blocks has none.
-    criteria: Option<Criteria>,
+    criteria: Option<Fields>,
     first: u64,
     /// A block's number or tag.
     last: Value,
     /// The block up to which the logs have been given.
     seen: (u64, H256),
+    /// If only a part of that block's logs have been given, how many.
+    #[serde(default)]
+    part: Option<usize>,
     /// Until the first poll after a restart. An engine that has crashed can be behind with no rewind.
     #[serde(skip)]
     is_restored: bool,
@@ -87,7 +91,7 @@ impl Filters {
     /// Takes the criteria, and for how many seconds polls have been able to come.
     pub async fn install(&self, call: &RpcRequest, view: &View, context: &RpcApiContext) -> Result<Value, RpcErr> {
         let params = json!(call.params);
-        let criteria = (call.method == "eth_newFilter").then(|| Criteria::deserialize(&params[0])).transpose()?;
+        let criteria = (call.method == "eth_newFilter").then(|| Fields::deserialize(&params[0])).transpose()?;
         let served = params[1].as_u64().map_or(Duration::MAX, Duration::from_secs);
         let filter = view.read(|| Filter::new(criteria.clone(), context)).await?;
         let (installed, mut all) = (Installed::new(filter.clone()), self.all.lock().await);
@@ -123,9 +127,8 @@ impl Filters {
         if store.get_block_header_by_hash(hash)?.is_none() {
             return self.uninstall(call).await.and(Err(not_found()));
         }
-        let (logs, seen) = view.read(|| filter.changes(context)).await?;
-        let moved = Filter { seen, is_restored: false, ..filter.clone() };
-        if !logs.is_empty() || seen.0 / QUIET_BLOCKS != number / QUIET_BLOCKS {
+        let (logs, moved) = view.read(|| filter.changes(store)).await?;
+        if !logs.is_empty() || moved.seen.0 / QUIET_BLOCKS != number / QUIET_BLOCKS {
             self.save(id(call)?, &moved)?;
         }
         *filter = moved;
@@ -156,7 +159,7 @@ fn id(call: &RpcRequest) -> Result<U256, RpcErr> {
 
 impl Filter {
     /// From `latest` it gives what changes from now on, at any height. From another block it gives that block's logs too.
-    async fn new(mut criteria: Option<Criteria>, context: &RpcApiContext) -> Result<Filter, RpcErr> {
+    async fn new(mut criteria: Option<Fields>, context: &RpcApiContext) -> Result<Filter, RpcErr> {
         let mut bound = |field| {
             let given = criteria.as_mut().and_then(|criteria| criteria.remove(field));
             given.filter(|name| !name.is_null()).unwrap_or(json!("latest"))
@@ -168,43 +171,52 @@ impl Filter {
         };
         let seen = store.get_block_header(seen.min(reached(&last, store).await?))?.ok_or_else(lost_block)?;
         if let Some(criteria) = &criteria {
-            // This has ethrex check them.
-            logs::page(criteria, 0..=0, context).await?;
+            logs::check(criteria, context).await?;
+            logs::parse(criteria)?;
         }
-        Ok(Filter { criteria, first, last, seen: (seen.number, seen.hash()), is_restored: false })
+        Ok(Filter { criteria, first, last, seen: (seen.number, seen.hash()), part: None, is_restored: false })
     }
 
-    /// What was undone, newest first, and then a page of what is new, with the block that this leads to.
-    async fn changes(&self, context: &RpcApiContext) -> Result<(Vec<Value>, (u64, H256)), RpcErr> {
-        let (store, mut changes) = (&context.storage, Vec::new());
+    /// A page of what was undone, newest first, and then one of what is new. Also gives the filter after those.
+    async fn changes(&self, store: &Store) -> Result<(Vec<Value>, Filter), RpcErr> {
+        let (criteria, mut changes) = (self.criteria.as_ref().map(logs::parse).transpose()?, Vec::new());
         let mut seen = store.get_block_header_by_hash(self.seen.1)?.ok_or_else(lost_block)?;
+        let (mut part, mut budget) = (self.part, Budget::ANSWER);
+        let at = |seen: &BlockHeader, part| Filter {
+            seen: (seen.number, seen.hash()),
+            part,
+            is_restored: false,
+            ..self.clone()
+        };
         while !store.is_canonical_sync(seen.hash())? {
-            if let Some(criteria) = self.criteria.as_ref().filter(|_| seen.number >= self.first) {
-                let undone = logs::of_block(criteria, json!({ "blockHash": seen.hash() }), context).await?;
-                for mut log in undone.into_iter().rev() {
-                    log["removed"] = json!(true);
-                    changes.push(log);
+            if let Some(criteria) = criteria.as_ref().filter(|_| seen.number >= self.first) {
+                let block = Closed::load_for(criteria, &seen, store).await?;
+                let mut given = Vec::from_iter(block.matching(criteria).take(part.take().unwrap_or(usize::MAX)));
+                while let Some(found) = given.pop_if(|found| budget.take(found.log)) {
+                    changes.push(found.to_json(true));
+                }
+                if !given.is_empty() {
+                    return Ok((changes, at(&seen, Some(given.len()))));
                 }
             }
             seen = store.get_block_header_by_hash(seen.parent_hash)?.ok_or_else(lost_block)?;
         }
-        let (from, to) = (self.first.max(seen.number + 1), reached(&self.last, store).await?);
+        let (from, to) = (self.first.max(seen.number + u64::from(part.is_none())), reached(&self.last, store).await?);
         if from <= to {
-            let (new, last) = match &self.criteria {
-                Some(criteria) => logs::page(criteria, from..=to, context).await?,
+            let page = match &criteria {
+                Some(criteria) => logs::page(criteria, from..=to, part.unwrap_or(0), store).await?,
                 None => hashes(from..=to.min(from + MAX_HASHES - 1), store)?,
             };
-            changes.extend(new);
-            seen = store.get_block_header(last)?.ok_or_else(lost_block)?;
+            changes.extend(page.items);
+            (seen, part) = (store.get_block_header(page.last)?.ok_or_else(lost_block)?, page.part);
         }
-        Ok((changes, (seen.number, seen.hash())))
+        Ok((changes, at(&seen, part)))
     }
 }
 
-/// With the number of the last.
-fn hashes(blocks: RangeInclusive<u64>, store: &Store) -> Result<(Vec<Value>, u64), RpcErr> {
+fn hashes(blocks: RangeInclusive<u64>, store: &Store) -> Result<Page, RpcErr> {
     let hash = |number| Ok(json!(store.get_canonical_block_hash_sync(number)?.ok_or_else(lost_block)?));
-    Ok((blocks.clone().map(hash).collect::<Result<_, RpcErr>>()?, *blocks.end()))
+    Ok(Page { last: *blocks.end(), items: blocks.map(hash).collect::<Result<_, RpcErr>>()?, part: None })
 }
 
 /// The number of `block`, or the head's if that is lower.
@@ -220,7 +232,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_filter_is_idle_only_while_its_polls_could_come() {
         let seen = Default::default();
-        let filter = Installed::new(Filter { criteria: None, first: 0, last: Value::Null, seen, is_restored: false });
+        let filter = Installed::new(Filter {
+            criteria: None,
+            first: 0,
+            last: Value::Null,
+            seen,
+            part: None,
+            is_restored: false,
+        });
         assert!(!filter.is_idle(IDLE_TIME));
         tokio::time::advance(2 * IDLE_TIME).await;
         assert_eq!([IDLE_TIME / 2, IDLE_TIME].map(|served| filter.is_idle(served)), [false, true]);

@@ -1,5 +1,6 @@
 //! `tidewater-ethrex`: ethrex's storage, EVM and JSON-RPC as one program, with no peers.
 
+mod block_logs;
 mod build;
 mod chain;
 mod context;

@@ -17,7 +17,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tidewater_evm::{criteria::Criteria, engine::STILL_OPEN, query::block_place};
 
-use crate::{correct, reads::quantity, receipts::Ran, shown::Shown};
+use crate::{block_logs::of_open, correct, reads::quantity, receipts::Ran, shown::Shown};
 
 const NO_HASH: H256 = H256::zero();
 
@@ -37,8 +37,9 @@ pub fn check_closed(call: &RpcRequest, shown: &Shown) -> Result<(), RpcErrorMeta
     let again = match (method, params) {
         _ if shown.ran.is_empty() => None,
         ("eth_getLogs", [query @ Value::Object(fields)]) if !fields.contains_key("blockHash") => {
-            let has_logs =
-                || Criteria::deserialize(query).is_ok_and(|criteria| matching(shown, &criteria).next().is_some());
+            let has_logs = || {
+                Criteria::deserialize(query).is_ok_and(|criteria| of_open(shown).any(|found| found.matches(&criteria)))
+            };
             let names_it = is_by_number(&query["fromBlock"]) || is_by_number(&query["toBlock"]);
             (names_it || (is_latest(&query["toBlock"]) && has_logs())).then(|| {
                 let mut pinned = query.clone();
@@ -101,21 +102,4 @@ fn block(shown: &Shown, is_full: bool) -> Result<Value, RpcErr> {
     (block["hash"], block["logsBloom"], block["extraData"]) = (Value::Null, Value::Null, json!("0x"));
     block["gasUsed"] = quantity(shown.ran.last().map_or(0, |ran| ran.receipt.cumulative_gas_used));
     correct::in_block(block, &shown.header)
-}
-
-fn matching<'a>(shown: &'a Shown, criteria: &'a Criteria) -> impl Iterator<Item = &'a Ran> {
-    let has_one = |ran: &&Ran| ran.receipt.logs.iter().any(|log| criteria.matches(log.address.as_bytes(), &log.topics));
-    shown.ran.iter().map(|ran| &**ran).filter(has_one)
-}
-
-/// From the block's log number `first` on.
-pub fn logs(shown: &Shown, criteria: &Criteria, first: u64) -> Result<Vec<Value>, RpcErr> {
-    let mut logs = Vec::new();
-    for ran in matching(shown, criteria).filter(|ran| ran.first_log >= first) {
-        let all = ran.in_block(NO_HASH)?.logs.into_iter();
-        logs.extend(
-            all.filter(|each| criteria.matches(each.log.address.as_bytes(), &each.log.topics)).map(|log| json!(log)),
-        );
-    }
-    Ok(logs)
 }

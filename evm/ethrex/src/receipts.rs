@@ -9,12 +9,15 @@ use ethrex_common::{
     types::{BlockHeader, Receipt, Transaction},
 };
 use ethrex_rpc::{
-    RpcApiContext, RpcErr, map_http_requests,
+    RpcApiContext, RpcErr,
     types::receipt::{RpcReceipt, RpcReceiptBlockInfo, RpcReceiptTxInfo},
     utils::RpcRequest,
 };
+use ethrex_storage::Store;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+
+use crate::{block_logs::Closed, view::lost_block};
 
 const KEPT_BLOCKS: usize = 4;
 
@@ -41,6 +44,20 @@ impl Ran {
             block_number: block.number,
             base_fee: block.base_fee_per_gas,
         }
+    }
+
+    async fn load(block: H256, place: usize, store: &Store) -> Result<Ran, RpcErr> {
+        let header = store.get_block_header_by_hash(block)?.ok_or_else(lost_block)?;
+        let Closed { transactions, receipts, .. } = Closed::load(&header, store).await?;
+        let (earlier, [receipt, ..]) = receipts.split_at_checked(place).unwrap_or_default() else {
+            return Err(lost_block());
+        };
+        Ok(Ran {
+            place: place as u64,
+            gas_used: receipt.cumulative_gas_used - earlier.last().map_or(0, |last| last.cumulative_gas_used),
+            first_log: earlier.iter().map(|each| each.logs.len() as u64).sum(),
+            ..Ran::after(None, &transactions[place], receipt, &header)
+        })
     }
 
     pub fn in_block(&self, block_hash: H256) -> Result<RpcReceipt, RpcErr> {
@@ -72,7 +89,7 @@ impl Receipts {
         let kept = self.0.lock().iter().find(|(hash, _)| *hash == block).map(|(_, ran)| ran[place as usize].clone());
         match kept {
             Some(ran) => Ok(json!(ran.in_block(block)?)),
-            None => map_http_requests(call, context.clone()).await,
+            None => Ok(json!(Ran::load(block, place as usize, &context.storage).await?.in_block(block)?)),
         }
     }
 }

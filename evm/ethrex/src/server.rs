@@ -104,11 +104,14 @@ async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
 async fn read(call: &RpcRequest, server: &Server) -> Result<Value, RpcErrorMetadata> {
     let Server { context, view, open, receipts, .. } = server;
     let (head, shown) = open.look(view, &context.storage).await?;
-    if let Some(shown) = &shown {
-        pending::check_closed(call, shown)?;
-        if let Some(answer) = pending::read(call, shown)? {
-            return Ok(answer);
-        }
+    shown.iter().try_for_each(|shown| pending::check_closed(call, shown))?;
+    if let ("eth_getBlockReceipts", Some([name])) = (call.method.as_str(), call.params.as_deref()) {
+        logs::check_receipts(name, shown.as_deref(), &context.storage).await?;
+    }
+    if let Some(shown) = &shown
+        && let Some(answer) = pending::read(call, shown)?
+    {
+        return Ok(answer);
     }
     Ok(match call.method.as_str() {
         "eth_getLogs" => logs::get(call, shown.as_deref(), context).await?,

@@ -74,6 +74,8 @@ pub struct Notice {
     pub logs: Vec<Log>,
     /// The same logs as soon as they are made, with zero for their block's hash.
     pub pending_logs: Vec<Log>,
+    /// The addresses whose logs are not all given, since their block has too many.
+    pub omitted: Vec<Address>,
 }
 
 #[derive(Deserialize)]
@@ -127,13 +129,13 @@ impl Told {
                     pending_logs: as_pending(&logs),
                     ..Told::default()
                 };
-                Notice { head: None, logs: removed(logs.into_iter()).collect(), pending_logs }
+                Notice { head: None, logs: removed(logs.into_iter()).collect(), pending_logs, ..Notice::default() }
             }
             Step::Added { header, logs } => {
                 let pending_logs = self.replace(as_pending(&logs));
                 (self.head, self.header, self.open) = (Some(header.hash), Some(header.clone()), None);
                 self.pending_logs.clear();
-                Notice { head: Some(header), logs, pending_logs }
+                Notice { head: Some(header), logs, pending_logs, ..Notice::default() }
             }
             Step::Open { id, logs } => {
                 let pending_logs = if mem::replace(&mut self.open, id) == id && id.is_some() {
@@ -143,7 +145,7 @@ impl Told {
                     self.replace(logs)
                 };
                 let is_rewound = mem::replace(&mut self.rewinds, rewinds) != rewinds;
-                Notice { head: self.header.as_ref().filter(|_| is_rewound).cloned(), logs: Vec::new(), pending_logs }
+                Notice { head: self.header.as_ref().filter(|_| is_rewound).cloned(), pending_logs, ..Notice::default() }
             }
         }
     }
@@ -159,9 +161,9 @@ impl Told {
     async fn step(&mut self, reader: &Reader, has_logs: bool) -> Result<(Notice, bool), RpcError> {
         let rewinds = reader.heads.clone().executed().rewinds;
         let known = has_logs.then_some(self.pending_logs.len());
-        let step = reader.read("tw_nextStep", (self.head, self.open, known)).await?;
+        let (step, omitted) = reader.read("tw_nextStep", (self.head, self.open, known)).await?;
         let has_more = !matches!(step, Step::Open { .. });
-        Ok((self.take(step, rewinds), has_more))
+        Ok((Notice { omitted, ..self.take(step, rewinds) }, has_more))
     }
 }
 

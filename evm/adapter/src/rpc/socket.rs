@@ -113,6 +113,9 @@ impl Socket {
                 Some(answers) = calls.next() => answers,
                 (source, notice) = notice => {
                     let Some((_, notice)) = notice.ok().filter(|(made, _)| made.elapsed() < MAX_NOTICE_AGE) else { break };
+                    if self.subscriptions.values().any(|each| each.would_miss(&notice)) {
+                        break;
+                    }
                     for (id, subscription) in &self.subscriptions {
                         if subscription.kind.source() == source {
                             send(&mut self.socket, subscription.messages(*id, &notice)).await?;
@@ -155,6 +158,11 @@ impl Socket {
 }
 
 impl Subscription {
+    fn would_miss(&self, notice: &Notice) -> bool {
+        self.kind != Kind::NewHeads
+            && notice.omitted.iter().any(|address| self.criteria.takes_address(address.as_slice()))
+    }
+
     fn messages<'a>(&'a self, id: U64, notice: &'a Notice) -> Box<dyn Iterator<Item = Message> + Send + 'a> {
         let logs = match self.kind {
             Kind::NewHeads => return Box::new(notice.head.iter().map(move |head| notification(id, json!(head)))),
