@@ -233,9 +233,10 @@ fn plan(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, data_root
     Ok(plan)
 }
 
-/// The lab itself if the nodes need wrapping, and otherwise the `tidewater` beside it.
+/// The lab itself if the nodes need wrapping, and otherwise the `tidewater` beside it. `TIDEWATER_NODES_LAB` names another
+/// build's lab in its place.
 fn program(scenario: &Scenario) -> Result<PathBuf> {
-    let lab = std::env::current_exe()?;
+    let lab = std::env::var_os("TIDEWATER_NODES_LAB").map_or_else(std::env::current_exe, std::path::absolute)?;
     if scenario.has_action(Action::Upgrade) {
         let earlier = lab.with_file_name(EARLIER_PROGRAM);
         ensure!(!scenario.needs_injection(), "an upgrade runs plain programs, so it goes with no delay, loss or lie");
