@@ -30,7 +30,7 @@ mod unfinished;
 mod upload;
 
 pub use raft::{
-    rejoin::{NEEDS_NEWER_FOLDER, WAITS_FOR_SILENT},
+    rejoin::{NEEDS_NEWER_FOLDER, WAITS_AFTER_RESTORE, WAITS_FOR_SILENT},
     replay::Mismatch,
     waiver::{Wait, waive},
 };

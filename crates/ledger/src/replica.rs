@@ -51,6 +51,7 @@ use crate::{
         network::Network,
         quorum,
         replay::Mismatch,
+        restore::Stamps,
         seen::Seen,
         stall::StallWatch,
         waiver::Waivers,
@@ -89,6 +90,9 @@ pub struct Settings {
     /// How long a start with no running leader waits for silent gateways and archives. Only tests change it.
     #[serde(skip)]
     pub start_patience: Duration,
+    /// A file outside the data folder that keeps the replica's height, which exposes an old snapshot of the folder's volume.
+    #[serde(skip)]
+    pub height_note: Option<PathBuf>,
     /// Each gets all history. With none, nothing leaves the disk.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<Location>,
@@ -125,6 +129,7 @@ impl Default for Settings {
             keep_bytes: 16 << 30,
             line_bytes_per_s: 0,
             start_patience: START_PATIENCE,
+            height_note: None,
             archives: Vec::new(),
         }
     }
@@ -190,6 +195,7 @@ pub(crate) struct Shared {
     /// The highest block that it had had before this start.
     pub found_height: u64,
     pub seen: Seen,
+    pub stamps: Stamps,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -246,6 +252,7 @@ impl Replica {
         shared.peers.others().for_each(|replica| shared.spawn(shared.clone().probe(replica)));
         shared.spawn(shared.clone().log_hangs(dir));
         shared.spawn(shared.clone().store_heights());
+        shared.spawn(shared.clone().stamp_folder());
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(quorum::run(shared.clone()));
         shared.spawn(restore_stage(shared.clone()));
@@ -334,6 +341,7 @@ impl Shared {
         if let Err(error) = copied::adopt(&*disk, &dir, copied::sync_file_system) {
             tracing::warn!(%error, "cannot make sure that the folder's files are on disk, and will try at the next start");
         }
+        let stamps = Stamps::new(disk.clone(), &dir, claim.clone(), settings.height_note.clone(), owner);
         let files = Files::open(disk, &dir, claim)?;
         let open = |location| Archive::open(location, &base.chain().hash.to_string());
         let archives = settings.archives.iter().map(open).collect::<io::Result<_>>()?;
@@ -349,7 +357,8 @@ impl Shared {
             limits: Limits::new(settings.max_clients),
             uploads: Uploads::new(replicas),
             trees: Trees::default(),
-            seen: Seen::open(&files, replicas),
+            seen: Seen::open(&files, replicas, me, stamps.read()),
+            stamps,
             healing: Healing::new(history.floor().extent(), found_height),
             archives,
             history,
@@ -566,6 +575,7 @@ impl Shared {
             own.catch_up(other);
         };
         self.journal.rewrite(mend).await?;
+        self.seen.note_rejoined(self.me);
         let own = self.standing();
         Ok(own.reach.is_none() && own.vote.is_none())
     }

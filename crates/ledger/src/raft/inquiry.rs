@@ -8,6 +8,8 @@
 //!   a power cut looks like. Such a quorum may need the ledger to save, and among many gateways one is always down.
 //! - The silent have had their whole time, since the ledger must start though every gateway is down or emptied.
 //!
+//! The last two are for folders that show no sign of a [restore](super::restore). If a majority's do, only all answers count.
+//!
 //! An answer says nothing of later blocks. Another replica may make those, be restored, and start again. So whenever one turns
 //! out to be a new process, everybody is asked anew.
 
@@ -85,6 +87,10 @@ impl Inquiry {
     pub fn silent_gateways(&self) -> Vec<String> {
         let has_answered = |key| self.asking.as_ref().is_some_and(|asking| asking.gateways.contains_key(key));
         self.gateways.iter().filter(|member| !has_answered(&member.key)).map(|member| member.name.clone()).collect()
+    }
+
+    pub fn silent_archives(&self) -> impl Iterator<Item = usize> {
+        (0..self.archives).filter(|archive| self.asking.as_ref().is_none_or(|it| !it.archives.contains(archive)))
     }
 
     pub fn is_over(&self, now: Instant) -> bool {

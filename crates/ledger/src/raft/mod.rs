@@ -13,6 +13,7 @@ pub mod patience;
 pub mod quorum;
 pub mod rejoin;
 pub mod replay;
+pub mod restore;
 pub mod seen;
 pub mod stall;
 mod touch;

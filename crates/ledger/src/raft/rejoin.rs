@@ -16,7 +16,8 @@
 //!
 //! What a disk says never ends the wait, since all that answer may have been restored from snapshots together. And those that
 //! were not may be behind. So it also waits while it [knows of a block](super::seen) that no log has. Unless a running replica
-//! speaks for the ledger, as in the second and third way, it first [asks for such blocks](super::inquiry).
+//! speaks for the ledger, as in the second and third way, it first [asks for such blocks](super::inquiry). If most folders
+//! [show that they were restored](super::restore), it waits for every answer, or for its operator.
 
 use std::{
     collections::BTreeMap,
@@ -45,6 +46,9 @@ const RETRY_REFUSED: Duration = Duration::from_secs(1);
 /// How the status begins while a start waits for silent replicas. Their names follow.
 pub const WAITS_FOR_SILENT: &str =
     "a start needs every other replica, or else its operator's `tidewater rejoin`, and these have not answered";
+/// How it begins while a start on restored folders waits for gateways or archives. Their names follow.
+pub const WAITS_AFTER_RESTORE: &str = "most replicas' folders are copies, old or empty, so a start needs every gateway and \
+                                       archive, or else its operator's `tidewater rejoin`, and these have not answered";
 /// How the status ends while others know of a block that no log has.
 pub const NEEDS_NEWER_FOLDER: &str = "so going on would fork the ledger; start any replica on a newer folder";
 const LISTENS: &str = "no leader runs, so it asks the gateways and the archives whether they have later blocks";
@@ -207,12 +211,20 @@ impl Shared {
                 sleep(RETRY).await;
                 continue;
             };
+            // Read before the evidence, which comes with the answers.
+            let awaited = if ledger == Ledger::Stopped { self.awaited_after_restore(&standings) } else { Vec::new() };
             match self.take_highest(standings, ledger).await {
-                Ok(highest) => return highest.image,
+                Ok(highest) if awaited.is_empty() => return highest.image,
+                Ok(_) => self.wait_to_rejoin(format!("{WAITS_AFTER_RESTORE}: {}", awaited.join(", "))),
                 Err(why) => self.wait_to_rejoin(why),
             }
             sleep(RETRY_REFUSED).await;
         }
+    }
+
+    /// The gateways and archives for which it waits with no time limit.
+    pub(super) fn awaited_after_restore(&self, standings: &Standings) -> Vec<String> {
+        self.forgetful_majority(standings).map(|_| self.unheard()).unwrap_or_default()
     }
 
     fn wait_to_rejoin(&self, why: String) {
@@ -223,7 +235,7 @@ impl Shared {
 
     pub(super) async fn take_highest(&self, standings: Standings, ledger: Ledger) -> Result<Highest, String> {
         // Read before the log is copied, since a ledger that runs makes more blocks meanwhile.
-        let (shown, marked) = (self.seen.shown(), self.seen.marked());
+        let (shown, marked, noted) = (self.seen.shown(), self.seen.marked(), self.seen.noted());
         let (replicas, others): (Vec<usize>, Vec<Standing>) = standings.into_iter().unzip();
         let (journal, owner) = (self.journal.clone(), self.owner);
         blocking(move || journal.read_again(owner)).await;
@@ -258,9 +270,11 @@ impl Shared {
                 "gateways have seen another block {logged} than the Raft journals have, {NEEDS_NEWER_FOLDER}"
             ));
         }
-        // A running ledger leaves an archive alone that is not its own.
-        if logged < marked && ledger == Ledger::Stopped {
-            return Err(fork("an archive has", marked));
+        // A running ledger leaves an archive or a note alone that is not its own.
+        for (holder, height) in [("an archive has", marked), ("the note beside a replica's key has", noted)] {
+            if logged < height && ledger == Ledger::Stopped {
+                return Err(fork(holder, height));
+            }
         }
         image.vote = higher(image.vote, vote);
         Ok(Highest { image, height: logged })

@@ -18,7 +18,7 @@ use tidewater_ledger_client::{LastBlock, Question, link::invalid};
 use tidewater_rules::{Hash, LedgerStatement, SignedBlock, Verify, encode};
 use tokio::time::sleep;
 
-use super::inquiry::Inquiry;
+use super::{inquiry::Inquiry, restore::Found};
 use crate::{
     files::{Files, Key},
     history::{Mark, Stores},
@@ -41,23 +41,35 @@ pub struct Shown {
 pub struct Evidence {
     /// The highest block that it or another replica has been shown.
     pub shown: Shown,
-    /// The height of a mark that it has read itself during this start.
-    pub marked: u64,
+    pub own: Findings,
+}
+
+/// What a replica has found itself during this start. None of it is stored, so an archive or a note of another ledger stops
+/// nothing once it is gone.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    /// The height of an archive's mark.
+    marked: u64,
+    /// The height in [its note](super::restore).
+    noted: u64,
+    /// Its folder is [a copy or an old one](super::restore), and it has not rejoined since.
+    is_restored: bool,
 }
 
 pub struct Seen {
     shown: Mutex<Shown>,
-    /// By place, [`Evidence::marked`] as each replica last told it. The archives keep their marks, so these are not stored, and
-    /// the archive of another ledger stops nothing once it is out of the settings.
-    marked: Mutex<Vec<u64>>,
+    /// By place, as each replica last told them.
+    findings: Mutex<Vec<Findings>>,
     /// Only while the replica is starting.
     pub inquiry: Mutex<Option<Inquiry>>,
 }
 
 impl Seen {
-    pub fn open(files: &Files, replicas: usize) -> Seen {
+    pub fn open(files: &Files, replicas: usize, me: usize, Found { is_restored, noted }: Found) -> Seen {
         let shown = Mutex::new(files.decode(Key::Seen).unwrap_or(Shown { height: 0, hash: Hash::ZERO }));
-        Seen { shown, marked: Mutex::new(vec![0; replicas]), inquiry: Mutex::default() }
+        let mut findings = vec![Findings::default(); replicas];
+        findings[me] = Findings { marked: 0, noted, is_restored };
+        Seen { shown, findings: Mutex::new(findings), inquiry: Mutex::default() }
     }
 
     pub fn shown(&self) -> Shown {
@@ -65,7 +77,19 @@ impl Seen {
     }
 
     pub fn marked(&self) -> u64 {
-        self.marked.lock().iter().copied().max().unwrap_or(0)
+        self.findings.lock().iter().map(|found| found.marked).max().unwrap_or(0)
+    }
+
+    pub fn noted(&self) -> u64 {
+        self.findings.lock().iter().map(|found| found.noted).max().unwrap_or(0)
+    }
+
+    pub fn is_restored(&self, replica: usize) -> bool {
+        self.findings.lock()[replica].is_restored
+    }
+
+    pub fn note_rejoined(&self, me: usize) {
+        self.findings.lock()[me].is_restored = false;
     }
 
     fn raise(&self, block: Shown) {
@@ -76,12 +100,12 @@ impl Seen {
     }
 
     pub fn evidence(&self, me: usize) -> Evidence {
-        Evidence { shown: self.shown(), marked: self.marked.lock()[me] }
+        Evidence { shown: self.shown(), own: self.findings.lock()[me] }
     }
 
     pub fn hear(&self, replica: usize, evidence: Evidence) {
         self.raise(evidence.shown);
-        self.marked.lock()[replica] = evidence.marked;
+        self.findings.lock()[replica] = evidence.own;
     }
 
     pub fn question(&self) -> Option<Question> {
@@ -145,6 +169,13 @@ impl Shared {
         }
     }
 
+    /// The names of the gateways and archives that have not answered the inquiry.
+    pub fn unheard(&self) -> Vec<String> {
+        let Some(inquiry) = &*self.seen.inquiry.lock() else { return Vec::new() };
+        let archives = inquiry.silent_archives().map(|archive| self.archives[archive].name().to_owned());
+        inquiry.silent_gateways().into_iter().chain(archives).collect()
+    }
+
     /// Reads every archive's marks for each question of the inquiry. It never returns.
     pub async fn ask_archives(&self) {
         let keep_asking = async |archive| {
@@ -171,7 +202,7 @@ impl Shared {
             match self.get(archive, Key::Mark(place)).await {
                 Ok(bytes) => {
                     let mark = bytes.and_then(|bytes| Mark::try_from_slice(&bytes).ok());
-                    let own = &mut self.seen.marked.lock()[self.me];
+                    let own = &mut self.seen.findings.lock()[self.me].marked;
                     *own = mark.map_or(0, |mark| mark.height).max(*own);
                 }
                 // No replica has written that.

@@ -1,4 +1,4 @@
-//! An operator's word that a [starting](super::rejoin) replica need not hear from the silent ones.
+//! An operator's word that a [starting](super::rejoin) replica need not hear from silent replicas, gateways or archives.
 //!
 //! The word comes over the replica's port, from a caller that has proved the replica's own key. It names one [`Wait`] of one
 //! process and is never stored, so no copy of a disk and no script can carry it to another.
@@ -19,8 +19,7 @@ use tokio::{
 
 use super::{
     image::Image,
-    inquiry::Inquiry,
-    rejoin::{Highest, Ledger, RETRY, is_vouched_for},
+    rejoin::{Highest, Ledger, RETRY, Standing, is_vouched_for},
 };
 use crate::{
     peer::{Message, Peers},
@@ -32,14 +31,16 @@ const NOT_WAITING: &str = "it waits for no other replica";
 /// What a replica would go on from, and without whom.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Wait {
-    /// It changes with a restart, and with who is silent.
+    /// It changes with a restart, and with who is silent or restored.
     pub id: String,
     /// The names of the replicas that have not answered.
     pub silent: Vec<String>,
     /// The last block that the others and this one know.
     pub height: u64,
-    /// The names of the gateways that have not answered, and so may have seen a later one.
-    pub gateways: Vec<String>,
+    /// The names of the gateways and archives that have not answered, and so may have a later one.
+    pub unheard: Vec<String>,
+    /// The names of the replicas whose folders are copies, old or empty, if those and the silent ones are a majority.
+    pub restored: Vec<String>,
 }
 
 /// Has the replica with this key, which listens at `address`, describe its wait. With that wait's id, it also ends it.
@@ -89,7 +90,7 @@ impl Shared {
         let (outcome, image) = match self.describe_wait().await {
             Ok((wait, _)) if id.is_none() => (Ok(wait), None),
             Ok((wait, image)) if id.as_ref() == Some(&wait.id) => {
-                tracing::warn!(silent = ?wait.silent, wait.height, "going on by the operator's word");
+                tracing::warn!(silent = ?wait.silent, restored = ?wait.restored, wait.height, "going on by the operator's word");
                 (Ok(wait), Some(image))
             }
             Ok(_) => (Err("that is the id of another wait".into()), None),
@@ -114,9 +115,20 @@ impl Shared {
     async fn describe_if_listened(&self) -> Result<Option<(Wait, Image)>, String> {
         let standings = match self.survey().await {
             Ok(all) if is_vouched_for(self.me, &all) => return Err(NOT_WAITING.into()),
-            Ok(all) => return self.take_highest(all, Ledger::Stopped).await.and(Err(NOT_WAITING.into())),
-            Err(some) => some,
+            Ok(all) if self.awaited_after_restore(&all).is_empty() => {
+                return self.take_highest(all, Ledger::Stopped).await.and(Err(NOT_WAITING.into()));
+            }
+            Ok(all) => all,
+            Err(some) => self.require_majority_of_logs(&some).map(|()| some)?,
         };
+        let (silent, has_listened) = (self.silent_names(&standings), self.seen.has_listened());
+        let (unheard, restored) = (self.unheard(), self.forgetful_majority(&standings).unwrap_or_default());
+        let Highest { image, height } = self.take_highest(standings, Ledger::Stopped).await?;
+        let id = Hash::tagged("wait", &(self.peers.process, &silent, &restored)).to_string()[..8].into();
+        Ok(has_listened.then_some((Wait { id, silent, height, unheard, restored }, image)))
+    }
+
+    fn require_majority_of_logs(&self, standings: &[(usize, Standing)]) -> Result<(), String> {
         let genesis = self.base.genesis();
         if self.standing().reach.is_none() || self.journal.had_read_error() {
             return Err("its own Raft journal is missing or damaged, so it may have forgotten anything".into());
@@ -128,10 +140,6 @@ impl Shared {
                 genesis.ledger.len()
             ));
         }
-        let (silent, has_listened) = (self.silent_names(&standings), self.seen.has_listened());
-        let Highest { image, height } = self.take_highest(standings, Ledger::Stopped).await?;
-        let id = Hash::tagged("wait", &(self.peers.process, &silent)).to_string()[..8].into();
-        let gateways = self.seen.inquiry.lock().as_ref().map(Inquiry::silent_gateways).unwrap_or_default();
-        Ok(has_listened.then_some((Wait { id, silent, height, gateways }, image)))
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{fs, sync::Arc, time::Duration};
 
-use tidewater_ledger::{NEEDS_NEWER_FOLDER, Replica, Settings};
+use tidewater_ledger::{NEEDS_NEWER_FOLDER, Replica, Settings, WAITS_AFTER_RESTORE};
 use tidewater_ledger_client::{ClockReport, LastBlock, Question, system_clock};
 use tidewater_rules::SignedBlock;
 use tokio::time::sleep;
@@ -84,9 +84,116 @@ impl Cluster {
         self.stop(0).await;
         self.restore(0, "newest");
         self.start(0).await;
+        self.answer_until_all_run().await;
         self.settle().await;
         self.check().await;
     }
+
+    /// Has every gateway answer, with no block, as replicas on copies need.
+    pub async fn answer_until_all_run(&self) {
+        within(async {
+            while let Some(n) = (0..self.nodes.len()).find(|&n| self.status(n).term == 0) {
+                for n in n..self.nodes.len() {
+                    self.answer(n, 0..GATEWAYS, None).await;
+                }
+                pause().await;
+            }
+        })
+        .await;
+    }
+
+    /// None may get as far as a term.
+    async fn until_all_wait_for(&self, names: &str) {
+        let waits = |&n: &usize| {
+            let status = self.status(n);
+            assert_eq!(status.term, 0, "replica {n} has gone on");
+            status.waiting_for.is_some_and(|why| why.starts_with(WAITS_AFTER_RESTORE) && why.ends_with(names))
+        };
+        until(|| ALL.iter().filter(|n| waits(n)).count() == ALL.len()).await;
+    }
+
+    /// Takes all three back to snapshots of their volumes, which lack a settled block, and starts them.
+    async fn roll_volumes_back(&mut self) {
+        for n in ALL {
+            self.take_snapshot(n).await;
+        }
+        self.settle().await;
+        self.check().await;
+        let later = ALL.map(|n| self.status(n).height).into_iter().max().unwrap();
+        until(|| ALL.iter().all(|&n| self.status(n).height > later + 20)).await;
+        self.stop_each(&ALL).await;
+        for n in ALL {
+            copy(&self.data(n), &self.data(n).with_extension("newest"));
+            self.restore_snapshot(n);
+        }
+        self.start_each(&ALL).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_on_backups_wait_for_the_last_gateway_however_long_it_is_silent() {
+    let mut cluster = Cluster::running(3).await;
+    let last = cluster.outrun_backups().await;
+    ALL.iter().for_each(|&n| cluster.restore(n, "backup"));
+    // The silent have no time at all in these tests.
+    cluster.start_each(&ALL).await;
+    cluster.until_all_wait_for("gateway-7").await;
+    let older = cluster.client.block(1).await.unwrap().unwrap();
+    for n in ALL {
+        cluster.answer_as_level(n, 1..GATEWAYS, &older).await;
+    }
+    sleep(SEVERAL_ELECTIONS).await;
+    cluster.until_all_wait_for(": gateway-0").await;
+    cluster.answer(0, 0..1, Some(&last)).await;
+    cluster.until_all_refuse(&ALL, "gateways have seen").await;
+    cluster.go_on_from_the_newest_folder().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_have_moved_or_were_emptied_go_on_without_a_gateway_only_by_their_operators_word() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.outrun_backups().await;
+    // A minority needs nobody.
+    cluster.restore(0, "newest");
+    let mut cluster = cluster.started().await;
+    cluster.settle().await;
+    cluster.stop_each(&ALL).await;
+    copy(&cluster.data(1), &cluster.data(1).with_extension("moved"));
+    cluster.restore(1, "moved");
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    cluster.start_each(&ALL).await;
+    cluster.until_all_wait_for("gateway-7").await;
+    let wait = cluster.waive(2, None).await.unwrap();
+    assert!(wait.silent.is_empty() && wait.restored.ends_with(&["ledger-1".into(), "ledger-2".into()]), "{wait:?}");
+    for n in [2, 1] {
+        cluster.end_wait(n).await;
+    }
+    cluster.settle().await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_notes_beside_their_keys_stop_replicas_on_snapshots_of_their_volumes_and_no_other_start() {
+    let mut cluster = Cluster::plan(3, 1, |_| {});
+    for Node { config, .. } in &mut cluster.nodes {
+        config.settings.height_note = Some(config.dir.with_extension("height"));
+    }
+    let mut cluster = cluster.started().await;
+    cluster.settle().await;
+    cluster.stop_each(&ALL).await;
+    let mut cluster = cluster.started().await;
+    cluster.roll_volumes_back().await;
+    cluster.until_all_refuse(&ALL, "the note beside").await;
+    cluster.go_on_from_the_newest_folder().await;
+}
+
+/// A known issue. With the notes gone back too, this is just what a power cut looks like.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "has gone on"]
+async fn replicas_on_snapshots_of_their_whole_machines_wait_for_silent_gateways() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.roll_volumes_back().await;
+    cluster.until_all_wait_for("gateway-7").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

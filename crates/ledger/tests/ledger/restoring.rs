@@ -14,7 +14,7 @@ use crate::{
 
 impl Cluster {
     /// A folder that is put aside keeps its files' identities, as a volume's snapshot does. The replica goes on with a copy.
-    async fn take_snapshot(&mut self, n: usize) {
+    pub async fn take_snapshot(&mut self, n: usize) {
         self.stop(n).await;
         let snapshot = self.data(n).with_extension("snapshot");
         fs::rename(self.data(n), &snapshot).unwrap();
@@ -23,7 +23,7 @@ impl Cluster {
         mended(self, n).await;
     }
 
-    fn restore_snapshot(&self, n: usize) {
+    pub fn restore_snapshot(&self, n: usize) {
         fs::remove_dir_all(self.data(n)).unwrap();
         fs::rename(self.data(n).with_extension("snapshot"), self.data(n)).unwrap();
     }
@@ -134,7 +134,7 @@ async fn an_operators_word_ends_one_wait_and_is_refused_where_it_is_plainly_wron
     cluster.start(1).await;
 
     let earlier = cluster.waive(0, None).await.unwrap();
-    assert!(earlier.silent == ["ledger-2"] && earlier.height >= height && earlier.gateways.len() == GATEWAYS as usize);
+    assert!(earlier.silent == ["ledger-2"] && earlier.height >= height && earlier.unheard.len() == GATEWAYS as usize);
     cluster.stop(0).await;
     cluster.start(0).await;
     refuses(cluster.waive(0, Some(&earlier)).await, "another wait");
@@ -143,6 +143,19 @@ async fn an_operators_word_ends_one_wait_and_is_refused_where_it_is_plainly_wron
     let wait = cluster.waive(0, None).await.unwrap();
     refuses(cluster.waive_as(1, 0, &wait).await, "own key");
     assert!(cluster.waits(0) && cluster.waits(1));
+
+    // The silent one may have entries that a copy lacks.
+    assert!(wait.restored.is_empty());
+    cluster.stop(1).await;
+    let [data, original] = [cluster.data(1), cluster.data(1).with_extension("snapshot")];
+    fs::rename(&data, &original).unwrap();
+    copy(&original, &data);
+    cluster.start(1).await;
+    assert_eq!(cluster.waive(0, None).await.unwrap().restored, ["ledger-1"]);
+    refuses(cluster.waive(0, Some(&wait)).await, "another wait");
+    cluster.stop(1).await;
+    cluster.restore_snapshot(1);
+    cluster.start(1).await;
 
     cluster.waive(0, Some(&wait)).await.unwrap();
     cluster.end_wait(1).await;

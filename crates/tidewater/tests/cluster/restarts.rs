@@ -125,6 +125,22 @@ async fn two_replicas_that_restart_beside_a_dead_one_go_on_by_command_but_not_fr
     }
     assert!(Report::of(&bench.node("ledger-1").config).says("ledger", "`tidewater rejoin --config"));
     fails(&dir, &format!("{} --confirm 0", rejoin("ledger-1")), "another wait");
+
+    // Nothing shows that a copy has all that the dead one has.
+    let (folder, own) = (&folders[1], folders[1].with_extension("own"));
+    bench.stop("ledger-2", Signal::KILL).await;
+    assert!(Command::new("cp").arg("-a").args([folder, &own]).status().unwrap().success());
+    for is_copy in [true, false] {
+        renameat_with(CWD, folder, CWD, &own, RenameFlags::EXCHANGE).unwrap();
+        bench.restart("ledger-2");
+        let why = async || get(&bench.node("ledger-2").api, "/readyz").await.filter(|why| why.contains("answered: ledger-0\n"));
+        eventually("it waits for the dead one", why).await;
+        if is_copy {
+            fails(&dir, &rejoin("ledger-2"), "the folders of ledger-2 are copies");
+            assert!(succeeds(&dir, &format!("{} --restored", rejoin("ledger-2"))).contains("--restored --confirm"));
+            bench.stop("ledger-2", Signal::KILL).await;
+        }
+    }
     for name in left {
         // The first may vouch for the second.
         let text = String::from_utf8(outcome(&dir, &rejoin(name)).stdout).unwrap();

@@ -1,6 +1,6 @@
 //! Whether this node is a replica whose start waits for silent ones, or for a newer folder.
 
-use tidewater_ledger::{NEEDS_NEWER_FOLDER, WAITS_FOR_SILENT};
+use tidewater_ledger::{NEEDS_NEWER_FOLDER, WAITS_AFTER_RESTORE, WAITS_FOR_SILENT};
 
 use super::{Check, Finding, Ledger, Patient};
 
@@ -12,7 +12,7 @@ pub fn examine(patient: &Patient, ledger: &Ledger) -> Option<Finding> {
                     docs/operating/ledger.md.";
         return Some(Check::Ledger.wrong(format!("this replica does not start: {why}"), step));
     }
-    let silent = why.strip_prefix(WAITS_FOR_SILENT)?.strip_prefix(": ")?;
+    let silent = why.strip_prefix(WAITS_FOR_SILENT).or(why.strip_prefix(WAITS_AFTER_RESTORE))?.strip_prefix(": ")?;
     let step = format!(
         "Have {silent} started, or brought back in reach. If that cannot be done, {} checks whether this replica can go on \
          without, and says what that risks.",
