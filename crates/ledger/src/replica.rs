@@ -252,7 +252,6 @@ impl Replica {
         shared.peers.others().for_each(|replica| shared.spawn(shared.clone().probe(replica)));
         shared.spawn(shared.clone().log_hangs(dir));
         shared.spawn(shared.clone().store_heights());
-        shared.spawn(shared.clone().stamp_folder());
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(quorum::run(shared.clone()));
         shared.spawn(restore_stage(shared.clone()));
@@ -549,8 +548,12 @@ impl Shared {
     async fn supervise(self: Arc<Self>) {
         let Some(mut highest) = self.stop.run_until_cancelled(self.rejoin()).await else { return };
         self.wait_for("it is writing its Raft journal to its disk, and reading its state from that".into());
+        let mut is_stamping = false;
         while let Some(written) = self.stop.run_until_cancelled(self.write_journal(std::mem::take(&mut highest))).await
         {
+            if written.is_ok() && !std::mem::replace(&mut is_stamping, true) {
+                self.stop.run_until_cancelled(self.begin_stamping()).await;
+            }
             let (alive, mut machine) = mpsc::channel(1);
             let outcome = async { self.run_raft(written?, alive).await }.await;
             // Raft's shutdown does not wait for its state machine, which would apply what it has queued to the next one's state.
@@ -575,7 +578,6 @@ impl Shared {
             own.catch_up(other);
         };
         self.journal.rewrite(mend).await?;
-        self.seen.note_rejoined(self.me);
         let own = self.standing();
         Ok(own.reach.is_none() && own.vote.is_none())
     }

@@ -84,19 +84,26 @@ impl Stamps {
 }
 
 impl Shared {
-    /// Keeps both files up to date, once it has rejoined. Nothing waits for that, since either disk may hang.
-    pub async fn stamp_folder(self: Arc<Self>) {
-        let (stamped, mut to_note) = watch::channel(None);
+    /// Makes the folder the replica's own, once its journal has the highest log. Nothing waits for later stamps.
+    pub async fn begin_stamping(self: &Arc<Self>) {
+        let (stamped, to_note) = watch::channel(None);
+        self.stamp(&stamped).await;
+        self.seen.note_rejoined(self.me);
+        self.spawn(self.clone().keep_stamping(stamped, to_note));
+    }
+
+    async fn stamp(&self, stamped: &watch::Sender<Option<u64>>) {
+        let (height, stamps) = (self.height(), self.stamps.clone());
+        if Some(height) > *stamped.borrow() && blocking(move || stamps.write_identity(height)).await.is_ok() {
+            stamped.send_replace(Some(height));
+        }
+    }
+
+    async fn keep_stamping(self: Arc<Self>, stamped: watch::Sender<Option<u64>>, mut to_note: watch::Receiver<Option<u64>>) {
         let stamp = async {
             loop {
-                let (height, stamps) = (self.height(), self.stamps.clone());
-                if self.raft().is_some()
-                    && Some(height) > *stamped.borrow()
-                    && blocking(move || stamps.write_identity(height)).await.is_ok()
-                {
-                    stamped.send_replace(Some(height));
-                }
                 self.next_beat(PING_EVERY).await;
+                self.stamp(&stamped).await;
             }
         };
         // The note follows the folder, so a power cut never leaves it ahead.
