@@ -23,6 +23,8 @@ use crate::{location::invalid, medium::Medium, refusal, site::Site};
 
 /// What servers call themselves that operators run on disks of their own, often on a single one.
 const SELF_HOSTED: [&str; 6] = ["ceph", "garage", "minio", "rustfs", "seaweedfs", "versity"];
+/// Proxies that put their own name in the place of such a server's.
+const PROXIES: [&str; 6] = ["apache", "caddy", "cloudflare", "envoy", "nginx", "openresty"];
 
 pub struct Address {
     url: Url,
@@ -63,8 +65,8 @@ fn read_credentials(file: &Path) -> io::Result<[String; 2]> {
 #[derive(Clone, Debug)]
 struct Connections {
     client: HttpClient,
-    /// Whether any answer has named one of [`SELF_HOSTED`].
-    is_self_hosted: Arc<AtomicBool>,
+    /// Whether any answer has named one of [`SELF_HOSTED`] or [`PROXIES`], or no server.
+    may_be_self_hosted: Arc<AtomicBool>,
 }
 
 impl HttpConnector for Connections {
@@ -78,7 +80,8 @@ impl HttpService for Connections {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let response = self.client.execute(request).await?;
         let server = response.headers().get("server").and_then(|name| name.to_str().ok()).unwrap_or_default();
-        self.is_self_hosted.fetch_or(SELF_HOSTED.iter().any(|name| server.to_lowercase().contains(name)), Relaxed);
+        let is_listed = SELF_HOSTED.iter().chain(&PROXIES).any(|name| server.to_lowercase().contains(name));
+        self.may_be_self_hosted.fetch_or(is_listed || server.is_empty(), Relaxed);
         Ok(response)
     }
 }
@@ -102,7 +105,7 @@ impl Bucket {
             address,
             credentials: credentials.into(),
             region: region.unwrap_or("us-east-1").into(),
-            connections: Connections { client, is_self_hosted: Arc::default() },
+            connections: Connections { client, may_be_self_hosted: Arc::default() },
         };
         bucket.store(None).map(|_| bucket)
     }
@@ -139,7 +142,7 @@ impl Medium for Bucket {
     }
 
     fn is_storage_service(&self) -> bool {
-        !self.connections.is_self_hosted.load(Relaxed)
+        !self.connections.may_be_self_hosted.load(Relaxed)
     }
 
     fn site(&self) -> io::Result<Site> {

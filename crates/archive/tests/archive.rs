@@ -124,9 +124,16 @@ async fn a_self_hosted_store_is_redundant_only_by_the_operators_word() {
     assert!(prunes_to("MinIO", 1, true).await && prunes_to("AmazonS3", 1, false).await);
 }
 
+#[tokio::test]
+async fn a_store_that_does_not_say_what_it_is_is_not_pruned_to() {
+    for server in ["nginx/1.24.0", "Caddy", ""] {
+        assert!(!prunes_to(server, 1, false).await && prunes_to(server, 1, true).await, "{server}");
+    }
+}
+
 /// A known issue: see journal/bugs/pruned-to-archives-on-one-disk.md.
 #[tokio::test]
 #[should_panic(expected = "it passes for redundant")]
-async fn a_store_that_does_not_say_what_it_is_is_not_pruned_to() {
-    assert!(!prunes_to("nginx", 1, false).await, "it passes for redundant");
+async fn a_store_with_an_unknown_name_is_not_pruned_to() {
+    assert!(!prunes_to("home-made", 1, false).await, "it passes for redundant");
 }
