@@ -15,7 +15,7 @@ pub enum Finding {
     Objection(Slot),
     /// It cannot check the results from this slot on yet, so they must not become payable. This replaces its last hold.
     Hold(Slot),
-    /// Ends its hold of this slot.
+    /// It has checked the results up to this slot. That ends its hold of this slot, and from version 8 on it needs no hold.
     Lift(Slot),
 }
 

@@ -34,12 +34,14 @@ pub struct Attester {
     sent: Option<(u64, Slot)>,
     /// Likewise its last hold, which no block may show yet.
     hold: Option<(u64, Hold)>,
+    /// Likewise its last lift of a slot that it did not hold.
+    checked: Option<(u64, Slot)>,
 }
 
 impl Attester {
     pub fn new(key: PublicKey) -> Attester {
-        let (withdrawals, withdrawn, results, sent, hold) = Default::default();
-        Attester { key, withdrawals, withdrawn, results, sent, hold }
+        let (withdrawals, withdrawn, results, sent, hold, checked) = Default::default();
+        Attester { key, withdrawals, withdrawn, results, sent, hold, checked }
     }
 
     /// Takes a report, or refuses it and changes nothing. `settled` is the slot in which the ledger's latest block ends the log,
@@ -115,17 +117,28 @@ impl Attester {
         match (unchecked.next(), last) {
             (Some(first), _) => last.is_none_or(|last| last.slot < first.slot).then_some(Finding::Hold(first.slot)),
             (None, Some(Hold { slot, is_lifted: false, .. })) => Some(Finding::Lift(slot)),
-            (None, _) => None,
+            (None, _) => self.newly_checked(bridge, last).map(Finding::Lift),
         }
     }
 
+    /// The slot up to which it has checked the waiting results, if the ledger does not know that yet. It stores nothing itself, so
+    /// its next start would otherwise hold them all again.
+    fn newly_checked(&self, bridge: &Bridge, last: Option<Hold>) -> Option<Slot> {
+        let sent = self.checked.filter(|(mandate, _)| *mandate == bridge.mandate).map(|(_, slot)| slot);
+        let told = sent.max(last.map(|last| last.slot));
+        let untold = bridge.waiting.iter().map(|waiting| &waiting.result).filter(|result| Some(result.slot) > told);
+        untold.take_while(|result| self.agrees_with(result) == Some(true)).last().map(|result| result.slot)
+    }
+
     /// The ledger has this finding, or has no use for it.
-    pub fn note_sent(&mut self, mandate: u64, finding: &Finding) {
+    pub fn note_sent(&mut self, bridge: &Bridge, finding: &Finding) {
+        let mandate = bridge.mandate;
         let hold = |slot, is_lifted| Some((mandate, Hold { attester: self.key, slot, is_lifted }));
         match *finding {
             Finding::Result(result) => self.sent = Some((mandate, result.slot)),
             Finding::Hold(slot) => self.hold = hold(slot, false),
-            Finding::Lift(slot) => self.hold = hold(slot, true),
+            Finding::Lift(slot) if self.held_from(bridge) == Some(slot) => self.hold = hold(slot, true),
+            Finding::Lift(slot) => self.checked = Some((mandate, slot)),
             Finding::Objection(_) => {}
         }
     }

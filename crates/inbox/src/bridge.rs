@@ -51,7 +51,7 @@ pub struct Waiting {
     pub ripe_height: u64,
 }
 
-/// An attester's last hold. One that is lifted stays, so that it cannot be brought again.
+/// An attester's last hold. One that is lifted stays, so that it cannot be brought again, and says how far the attester has checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Hold {
     pub attester: PublicKey,
@@ -111,7 +111,7 @@ impl Mandate {
     }
 
     /// Refuses what would change nothing. `settled` is the slot in which the last block's log ends.
-    pub fn screen(&self, attestation: &Attestation, settled: Slot) -> Result<(), Rejection> {
+    pub fn screen(&self, attestation: &Attestation, settled: Slot, lifts_unheld: bool) -> Result<(), Rejection> {
         let (Attestation { attester, mandate, finding }, bridge) = (attestation, &self.bridge);
         valid(bridge.attesters.keys.contains(attester), "the key is not one of the chain's attesters")?;
         valid(*mandate == bridge.mandate, "it is signed for another mandate of the attesters")?;
@@ -126,7 +126,10 @@ impl Mandate {
             }
             Finding::Objection(_) => true,
             Finding::Hold(slot) => bridge.hold_of(attester).is_none_or(|last| last.slot < slot),
-            Finding::Lift(slot) => bridge.hold_of(attester).is_some_and(|last| last.slot == slot && !last.is_lifted),
+            Finding::Lift(slot) => match bridge.hold_of(attester) {
+                Some(Hold { slot: held, is_lifted: false, .. }) => held == slot,
+                last => lifts_unheld && last.is_none_or(|last| last.slot < slot),
+            },
         };
         ensure(is_news, Rejection::NothingNew)
     }

@@ -78,4 +78,4 @@ pub use state::State;
 pub use tabs::Tab;
 pub use tidewater_fees::{APPEAL_BYTES, Covers, Funds, MAX_TOTALS, Purse, SignedTotal, Total, WaitingTotals};
 pub use vote::{VOTE_RULES, Vote};
-pub use withdrawals::{Paid, Payout};
+pub use withdrawals::{MAX_RECENT_PAYMENTS, MAX_SMALL_ACCOUNTS, Paid, Payout};

@@ -25,7 +25,7 @@ use crate::{
     orders::{Effect, Verdict, Verdicts},
     penalties::{Penalties, Raising, Report, Sealing, require_slashable},
     query::View,
-    queue::Messages,
+    queue::{FULL_BLOCK_RULES, Messages},
     registry::Registry,
     rejection::ensure,
     replacement::RETIRING_RULES,
@@ -67,7 +67,7 @@ impl State {
         let inbox = Inbox { tip: Header::genesis(&genesis.chain()), unsealed: Vec::new() };
         State {
             registry: Registry::new(&genesis),
-            withdrawals: Withdrawals::new(genesis.terms().attesters()),
+            withdrawals: Withdrawals::new(&genesis.terms()),
             schedule: Schedule::new(genesis),
             inbox,
             accounts,
@@ -264,14 +264,20 @@ impl State {
         registered.map(|gateway| gateway.member.id)
     }
 
-    /// What comes of a named order without running it. `None` if it has to run.
+    /// What comes of a named order without running it. `None` if it has to run. An error leaves it undecided.
     pub fn screen_order(&self, named: &NamedOrder) -> Result<Option<Outcome>, Rejection> {
-        Ok(self.verdicts.of(named, &self.accounts)?.map(outcome_of))
+        let earlier = self.verdicts.of(named, &self.accounts)?;
+        if earlier.is_none() && matches!(named.order.action, Action::Enqueue { .. }) {
+            self.messages.require_room()?;
+        }
+        Ok(earlier.map(outcome_of))
     }
 
     fn named_order(&mut self, named: &NamedOrder) -> Result<Outcome, Rejection> {
-        if let Some(earlier) = self.screen_order(named)? {
-            return Ok(earlier);
+        match self.screen_order(named) {
+            Ok(Some(earlier)) => return Ok(earlier),
+            Err(Rejection::TooMany(_)) if self.schedule.newest_terms().rules < FULL_BLOCK_RULES => {}
+            undecided => _ = undecided?,
         }
         let order = &named.order;
         let verdict = self.act(order.signer, order.action.clone()).map(|()| {
@@ -312,6 +318,7 @@ impl State {
         let (newest, coming) = (self.schedule.newest_terms(), self.adoption.coming_terms(&self.schedule));
         self.withdrawals.note_block(height, newest.attesters(), coming.attesters(), self.balance(&DEPOSITS));
         self.forget_old(height);
+        self.withdrawals.count_small_accounts(newest.rules, &self.accounts, self.least_balance());
         if sealer == Sealer::Current {
             self.accounts.note_block();
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Attesters, Hash, Slot, Withdrawal, WithdrawalProof};
+use tidewater_rules::{Attesters, Hash, Slot, Terms, Withdrawal, WithdrawalProof};
 
 use crate::{
     Attestation, Bridge, DEPOSITS, Item, Rejection,
@@ -17,6 +17,12 @@ const PAGE_BITS: u64 = 1_024;
 /// How many withdrawals below the least balance one block pays. Only those are cheap enough to flood the ledger with, and a
 /// cap on the others would let such a flood keep everybody's money in.
 const MAX_BLOCK_SMALL_PAYOUTS: u32 = 256;
+/// The version of the rules that has [`Version8`], and lets an attester say how far it has checked.
+const PAYMENT_RULES: u32 = 8;
+/// While so many accounts are below the least balance, no withdrawal opens another. That bounds the accounts.
+pub const MAX_SMALL_ACCOUNTS: usize = 16_384;
+/// Of so many of the highest numbers, the ledger keeps what it has paid for them, in about 70 bytes each.
+pub const MAX_RECENT_PAYMENTS: usize = 16_384;
 
 /// Which withdrawals of 1,024 have been paid.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -76,6 +82,17 @@ pub(crate) struct Withdrawals {
     paid_total: u64,
     /// Since the last block.
     small_payouts: u32,
+    /// A snapshot has it at its end.
+    #[borsh(skip)]
+    pub v8: Option<Version8>,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version8 {
+    /// By number, every withdrawal that was paid under it, with the mandate of that time.
+    recent: BTreeMap<u64, Vec<(u64, Withdrawal)>>,
+    /// The accounts that were below the least balance at the last block.
+    small_accounts: u64,
 }
 
 fn no_attesters() -> Rejection {
@@ -83,12 +100,13 @@ fn no_attesters() -> Rejection {
 }
 
 impl Withdrawals {
-    pub fn new(attesters: Option<Attesters>) -> Withdrawals {
-        Withdrawals { mandate: attesters.map(|attesters| Mandate::new(0, attesters)), ..Withdrawals::default() }
+    pub fn new(terms: &Terms) -> Withdrawals {
+        let mandate = terms.attesters().map(|attesters| Mandate::new(0, attesters));
+        Withdrawals { mandate, v8: (terms.rules >= PAYMENT_RULES).then(Version8::default), ..Withdrawals::default() }
     }
 
     pub fn screen_attestation(&self, attestation: &Attestation, settled: Slot) -> Result<(), Rejection> {
-        self.mandate.as_ref().ok_or_else(no_attesters)?.screen(attestation, settled)
+        self.mandate.as_ref().ok_or_else(no_attesters)?.screen(attestation, settled, self.v8.is_some())
     }
 
     pub fn attest(&mut self, attestation: &Attestation, settled: Slot, height: u64) -> Result<(), Rejection> {
@@ -99,18 +117,30 @@ impl Withdrawals {
         Ok(())
     }
 
-    /// `least` is the smallest balance that a payment may leave its receiver, as with a transfer.
+    /// Whether the withdrawal's number was paid only to others, by results that a vote has voided since. Attesters that lied
+    /// must not cost the true withdrawal its number.
+    fn was_displaced(&self, withdrawal: &Withdrawal) -> bool {
+        let now = self.mandate.as_ref().map_or(0, |mandate| mandate.bridge.mandate);
+        let payments = self.v8.as_ref().and_then(|v8| v8.recent.get(&withdrawal.number));
+        payments.is_some_and(|payments| payments.iter().all(|(mandate, paid)| *mandate < now && paid != withdrawal))
+    }
+
+    /// `least` is the smallest balance that a transfer may leave.
     pub fn screen_payout(&self, payout: &Payout, accounts: &Accounts, least: u64) -> Result<(), Rejection> {
         let Withdrawal { number, to, amount } = payout.withdrawal;
         let is_paid = self.paid.get(&Paid::page_of(number)).is_some_and(|page| page.has(number));
-        ensure(!is_paid, Rejection::AlreadyPaid(number))?;
+        ensure(!is_paid || self.was_displaced(&payout.withdrawal), Rejection::AlreadyPaid(number))?;
         payout.check_against(self.mandate.as_ref().map(|mandate| &mandate.bridge))?;
         let deposits = accounts.balance(&DEPOSITS);
         valid(amount <= deposits, &format!("the amount is {amount}, and the deposits are only {deposits}"))?;
         let has_room = amount >= least || self.small_payouts < MAX_BLOCK_SMALL_PAYOUTS;
         ensure(has_room, Rejection::TooMany("small withdrawals in this block; the next has room".into()))?;
         let is_enough = accounts.balance(&to) + amount >= least;
-        valid(is_enough, &format!("the receiver would have under {least}; bring the proof again once it has more"))
+        let takes_less = |v8: &Version8| accounts.balance(&to) > 0 || v8.small_accounts < MAX_SMALL_ACCOUNTS as u64;
+        valid(
+            is_enough || self.v8.as_ref().is_some_and(takes_less),
+            &format!("the receiver would have under {least}; bring the proof again once it has more"),
+        )
     }
 
     pub fn pay(&mut self, payout: &Payout, accounts: &mut Accounts, least: u64) -> Result<(), Rejection> {
@@ -123,7 +153,21 @@ impl Withdrawals {
         let (page, (byte, mask)) = (Paid::page_of(number), Paid::place_of(number));
         let unpaid = || Paid { page, bits: vec![0; PAGE_BITS as usize / 8] };
         self.paid.entry(page).or_insert_with(unpaid).bits[byte] |= mask;
+        if let Some((v8, mandate)) = self.v8.as_mut().zip(self.mandate.as_ref()) {
+            v8.recent.entry(number).or_default().push((mandate.bridge.mandate, payout.withdrawal));
+            if v8.recent.len() > MAX_RECENT_PAYMENTS {
+                v8.recent.pop_first();
+            }
+        }
         Ok(())
+    }
+
+    /// Ends a block. `rules` are those of the newest epoch.
+    pub fn count_small_accounts(&mut self, rules: u32, accounts: &Accounts, least: u64) {
+        if rules >= PAYMENT_RULES {
+            let small = accounts.iter().filter(|account| (1..least).contains(&account.balance));
+            self.v8.get_or_insert_default().small_accounts = small.count() as u64;
+        }
     }
 
     /// `newest` are the attesters of the newest epoch, and `coming` those that the chain gets if nobody votes again.

@@ -30,7 +30,7 @@ impl Client {
                 // The ledger looks for the id before it looks at the nonce, so another order has used that.
                 Err(Error::Rejected(Rejection::WrongNonce { expected })) => nonce = expected,
                 // These are no verdicts: the order has run or not, or may yet.
-                Err(Error::Rejected(open @ (Rejection::Forgotten | Rejection::NoAccount))) => {
+                Err(Error::Rejected(open @ (Rejection::Forgotten | Rejection::NoAccount | Rejection::TooMany(_)))) => {
                     return Err(Error::Unavailable(open.to_string()));
                 }
                 Err(Error::Rejected(Rejection::Invalid(why))) if why == OrderId::EARLY => {

@@ -8,14 +8,18 @@ use tidewater_rules::{Epoch, Genesis, MONEY_RULES, Schedule, Slot};
 use super::State;
 use crate::{bills::Bills, incarnations::Incarnations, queue::Messages, registry::Registry, withdrawals::Withdrawals};
 
-/// Version 1 ends before the charges, 2 before the advances, 5 before the board, and 6 before withdrawals and fees. No release
-/// has written 3 or 4.
-const VERSION: u8 = 7;
+/// Version 1 ends before the charges, 2 before the advances, 5 before the board, 6 before withdrawals and fees, and 7
+/// before the recent payments. No release has written 3 or 4.
+const VERSION: u8 = 8;
 
 impl BorshSerialize for State {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        // Until the chain has those rules, a replica of release 0.5.0 may need the snapshot.
-        let version = if self.schedule.newest_terms().rules >= MONEY_RULES { VERSION } else { 6 };
+        // Until the chain has a version's rules, a replica of an earlier release may need the snapshot.
+        let version = match self.withdrawals.v8 {
+            Some(_) => VERSION,
+            None if self.schedule.newest_terms().rules >= MONEY_RULES => 7,
+            None => 6,
+        };
         (version, self.genesis(), self.schedule.epochs().collect::<Vec<_>>()).serialize(writer)?;
         (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
         (&self.penalties.v2, self.horizon).serialize(writer)?;
@@ -24,7 +28,10 @@ impl BorshSerialize for State {
         (&self.stall, &self.incarnations, &self.adoption, &self.registry.lagging, &self.messages).serialize(writer)?;
         let Registry { owners, stakers, unproven, .. } = &self.registry;
         (&self.penalties.v6, owners, stakers, unproven).serialize(writer)?;
-        if version > 6 { (&self.withdrawals, &self.bills, &self.registry.tabs).serialize(writer) } else { Ok(()) }
+        if version > 6 {
+            (&self.withdrawals, &self.bills, &self.registry.tabs).serialize(writer)?;
+        }
+        self.withdrawals.v8.iter().try_for_each(|added| added.serialize(writer))
     }
 }
 
@@ -72,6 +79,9 @@ impl BorshDeserialize for State {
         }
         if version > 6 {
             (state.withdrawals, state.bills, state.registry.tabs) = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        if version > 7 {
+            state.withdrawals.v8 = Some(BorshDeserialize::deserialize_reader(reader)?);
         }
         Ok(state)
     }

@@ -76,7 +76,7 @@ fn a_replica_restored_from_a_snapshot_seals_the_same_blocks() {
         let snapshot = borsh::to_vec(&worlds[1].state).unwrap();
         worlds[1].state = borsh::from_slice(&snapshot).unwrap();
         assert_eq!(worlds[0].state.answer(&Query::OVERVIEW), worlds[1].state.answer(&Query::OVERVIEW));
-        assert!(borsh::from_slice::<State>(&[&[8], &snapshot[1..]].concat()).is_err());
+        assert!(borsh::from_slice::<State>(&[&[9], &snapshot[1..]].concat()).is_err());
         for world in &mut worlds {
             world.run(20);
             world.now += round * 3_000;

@@ -76,6 +76,29 @@ fn what_is_too_long_too_dear_or_one_too_many_is_refused_and_costs_nothing() {
 }
 
 #[test]
+fn an_order_that_meets_a_full_block_is_undecided_and_runs_once_in_a_later_one() {
+    for version in [7, 8] {
+        let mut world = World::of_version(version, 8);
+        (0..MAX_BLOCK_MESSAGES as u64).for_each(|number| assert_eq!(enqueue(&mut world, 0, b""), Ok(number)));
+        let deposit = request(&world, 1, 500, b"deposit");
+        let Request::NamedOrder { order, .. } = &deposit else { unreachable!() };
+        assert!(matches!(world.state.screen_order(order), Err(Rejection::TooMany(_))));
+        // Orders that race for the last place all pass the leader's screen.
+        let raced = world.request(deposit.clone());
+        world.idle(2);
+        if version == 7 {
+            assert!(matches!(raced, Ok(Outcome::Refused(Rejection::TooMany(_)))), "stored logs replay as they ran");
+            continue;
+        }
+        assert!(matches!(raced, Err(Rejection::TooMany(_))));
+        for _ in 0..2 {
+            assert_eq!(world.request(deposit.clone()), Ok(Outcome::Queued(MAX_BLOCK_MESSAGES as u64)));
+        }
+        assert_eq!(world.state.balance(&DEPOSITS), 500);
+    }
+}
+
+#[test]
 fn an_older_chain_takes_messages_only_once_its_log_has_reached_the_new_rules() {
     let mut world = World::of_version(4, 8);
     world.adopt(8, &Terms { rules: LATEST_RULES, ..world.schedule().newest_terms() });

@@ -1,6 +1,7 @@
 //! Attesters' results, disputes and votes, and paying withdrawals by them.
 
 mod random;
+mod version_8;
 
 use tidewater_inbox::{
     Action, Attester, Bridge, Command, DEPOSITS, EngineReport, Finding, Order, Query, Rejection, Request, State, Stop,
@@ -26,7 +27,11 @@ fn attesters(keys: &[u32], delay_blocks: u64, round: u32) -> Money {
 
 /// Three attesters, a stake's worth of deposits, and a log that has settled beyond slot 8.
 fn bridged() -> World {
-    let mut world = World::new(8).with_money(attesters(&[A, B, C], DELAY, 0));
+    bridged_under(tidewater_rules::LATEST_RULES)
+}
+
+fn bridged_under(version: u32) -> World {
+    let mut world = World::of_version(version, 8).with_money(attesters(&[A, B, C], DELAY, 0));
     world.order(TREASURY, Action::Enqueue { amount: STAKE, payload: Vec::new() }).unwrap();
     world.run(12);
     world
@@ -127,7 +132,7 @@ impl World {
         let findings = attester.findings(&bridge, self.state.height(), self.settled_slot());
         for finding in &findings {
             if matches!(self.find(who, *finding), Ok(()) | Err(Rejection::NothingNew)) {
-                attester.note_sent(bridge.mandate, finding);
+                attester.note_sent(&bridge, finding);
             }
         }
         findings
@@ -172,7 +177,11 @@ fn each_page_of_numbers_has_its_own_marks() {
 
 #[test]
 fn bad_attestations_and_proofs_are_refused() {
-    let (mut world, mut owed) = (bridged(), withdrawals(USER, &[LEAST, STAKE + 1, 0, 1, LEAST]));
+    [7, 8].into_iter().for_each(refuse_bad_attestations_and_proofs);
+}
+
+fn refuse_bad_attestations_and_proofs(version: u32) {
+    let (mut world, mut owed) = (bridged_under(version), withdrawals(USER, &[LEAST, STAKE + 1, 0, 1, LEAST]));
     owed[4].to = DEPOSITS;
     let good = Finding::Result(result(5, &owed));
     assert_refused(world.find(USER, good), "not one of the chain's attesters");
@@ -182,7 +191,9 @@ fn bad_attestations_and_proofs_are_refused() {
     world.attest(&[A, B], result(5, &owed));
     world.run_blocks(DELAY + 1);
 
-    for (number, why) in [(1, "deposits are only"), (2, "amount is zero"), (3, "would have under"), (4, "small order")]
+    let too_small = (version < 8).then_some((3, "would have under"));
+    for (number, why) in
+        [(1, "deposits are only"), (2, "amount is zero"), (4, "small order")].into_iter().chain(too_small)
     {
         assert_refused(world.withdraw(proof(&owed, number)), why);
     }

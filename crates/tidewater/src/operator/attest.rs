@@ -112,11 +112,13 @@ async fn sign(ledger: &Client, key: &SecretKey, attester: &mut Attester, block: 
             (Ok(_), Finding::Result(own)) => say!("Signed slot {}, with {} withdrawals in all.", own.slot, own.count),
             (Ok(_), Finding::Objection(slot)) => say!("Objected to the result of slot {slot}."),
             (Ok(_), Finding::Hold(slot)) => say!("Holding the result of slot {slot} until the engine gets there."),
-            (Ok(_), Finding::Lift(slot)) => say!("Lifted the hold of slot {slot}."),
-            (Err(Error::Rejected(Rejection::NothingNew)), _) => {}
+            (Ok(_), Finding::Lift(slot)) if attester.held_from(bridge).is_some() => {
+                say!("Lifted the hold of slot {slot}.")
+            }
+            (Ok(_), Finding::Lift(_)) | (Err(Error::Rejected(Rejection::NothingNew)), _) => {}
             (Err(error), _) => return Err(error.into()),
         }
-        attester.note_sent(bridge.mandate, &finding);
+        attester.note_sent(bridge, &finding);
     }
     Ok(())
 }
