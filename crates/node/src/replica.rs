@@ -97,7 +97,8 @@ pub async fn run(
     let names = genesis.ledger.iter().map(|replica| replica.name.clone()).collect();
     let Environment { disk, clock, ledger_gate: gate, .. } = environment;
     let (dir, listen) = (config.data_dir.clone(), config.network.listen);
-    let (line_bytes_per_s, height_note) = (config.network.line_mbit_s as u64 * 125_000, Some(config.key_note("height")));
+    let (line_bytes_per_s, height_note) =
+        (config.network.line_mbit_s as u64 * 125_000, Some(config.key_note("height")));
     let settings = Settings { line_bytes_per_s, height_note, ..config.ledger };
     let address_book = AddressBook::open(disk.clone(), &dir);
     let hosts = address_book.names.clone();

@@ -44,7 +44,13 @@ pub struct Found {
 }
 
 impl Stamps {
-    pub fn new(disk: Arc<dyn Disk>, dir: &Path, claim: Arc<dyn Send + Sync>, note: Option<PathBuf>, owner: Hash) -> Stamps {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        dir: &Path,
+        claim: Arc<dyn Send + Sync>,
+        note: Option<PathBuf>,
+        owner: Hash,
+    ) -> Stamps {
         Stamps { disk, dir: dir.into(), _claim: claim, note, owner }
     }
 
@@ -99,7 +105,11 @@ impl Shared {
         }
     }
 
-    async fn keep_stamping(self: Arc<Self>, stamped: watch::Sender<Option<u64>>, mut to_note: watch::Receiver<Option<u64>>) {
+    async fn keep_stamping(
+        self: Arc<Self>,
+        stamped: watch::Sender<Option<u64>>,
+        mut to_note: watch::Receiver<Option<u64>>,
+    ) {
         let stamp = async {
             loop {
                 self.next_beat(PING_EVERY).await;
@@ -152,7 +162,8 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let [dir, note, kept] = ["data", "note", "kept"].map(|name| root.path().join(name));
         let stamps = |owner, note| Stamps::new(Arc::new(OsDisk), &dir, Arc::new(()), note, owner);
-        let (own, without_note, file) = (stamps(Hash::ZERO, Some(note.clone())), stamps(Hash::ZERO, None), dir.join(IDENTITY));
+        let (own, without_note, file) =
+            (stamps(Hash::ZERO, Some(note.clone())), stamps(Hash::ZERO, None), dir.join(IDENTITY));
         let stamp = |height| own.write_identity(height).and_then(|()| own.write_note(height)).unwrap();
         fs::create_dir(&dir).unwrap();
         assert_eq!(own.read(), Found::default());

@@ -44,8 +44,12 @@ pub async fn run(Args { node, confirm, restored }: Args) -> Result<()> {
     let seen = gateways_word(&wait);
     say!("{} waits for {awaited}. The replicas that answer know the blocks up to {}. {seen}", config.name, wait.height);
     let condition = match &wait.restored[..] {
-        [] => format!("{} is no snapshot of the folder with which this replica last took part", config.data_dir.display()),
-        names => format!("the ledger has accepted nothing since the folders of {} were copied or emptied", names.join(", ")),
+        [] => {
+            format!("{} is no snapshot of the folder with which this replica last took part", config.data_dir.display())
+        }
+        names => {
+            format!("the ledger has accepted nothing since the folders of {} were copied or emptied", names.join(", "))
+        }
     };
     say!(
         "\nGoing on is safe only if {condition}. Otherwise the ledger can FORK: settled blocks are replaced, and nodes that have \

@@ -133,7 +133,9 @@ async fn two_replicas_that_restart_beside_a_dead_one_go_on_by_command_but_not_fr
     for is_copy in [true, false] {
         renameat_with(CWD, folder, CWD, &own, RenameFlags::EXCHANGE).unwrap();
         bench.restart("ledger-2");
-        let why = async || get(&bench.node("ledger-2").api, "/readyz").await.filter(|why| why.contains("answered: ledger-0\n"));
+        let why = async || {
+            get(&bench.node("ledger-2").api, "/readyz").await.filter(|why| why.contains("answered: ledger-0\n"))
+        };
         eventually("it waits for the dead one", why).await;
         if is_copy {
             fails(&dir, &rejoin("ledger-2"), "the folders of ledger-2 are copies");
