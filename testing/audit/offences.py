@@ -3,9 +3,11 @@
 from collections.abc import Iterable
 
 from . import formats as f
+from . import openings
 from .borsh import U64, Json, require, variant
 from .chain import Chain, quorum, require_chain
 from .formats import Header
+from .openings import are_a_quorum, left_out
 
 
 def offender(chain: Chain, offence: Json) -> int:
@@ -21,6 +23,7 @@ def offender(chain: Chain, offence: Json) -> int:
         "vacated_by_sign_off": _signed_off,
         "vacated_by_seal": _lost_by_seal,
         "hidden_slot": _hidden_slot,
+        "false_opening": _false_opening,
     }
     return rules[kind](chain, proof)
 
@@ -53,6 +56,15 @@ def _arm(chain: Chain, vote: Json) -> int:
 def _headers(chain: Chain, pair: Json) -> int:
     first, second = map(chain.header, pair)
     require(first.conflicts(second), "the headers do not conflict")
+    return chain.duty(first.slot).leader
+
+
+def _false_opening(chain: Chain, proof: Json) -> int:
+    first, opening = chain.header(proof["header"]), proof["opening"]
+    require(chain.rules(first.slot) >= 8, "a false opening convicts from version 8 on")
+    signed = proof["header"]["header"]["opening"]
+    require(signed == f.tagged("opening", f.OPENING, opening), "another opening")
+    require(openings.parent(chain, first.slot, opening) != first.parent, "the opening is sound")
     return chain.duty(first.slot).leader
 
 
@@ -157,13 +169,8 @@ def _floors(basis: Json) -> list[Header]:
     return [Header.of(floor["header"]["header"]) for floor in floors]
 
 
-def _are_a_quorum(chain: Chain, slot: int, seals: Iterable[Json]) -> bool:
-    members = chain.duty(slot).members
-    return len({seal["signer"] for seal in seals} & set(members)) >= quorum(len(members))
-
-
 def _is_signed_off(chain: Chain, slot: int, basis: Json) -> bool:
-    return _are_a_quorum(chain, slot, (s for s in _seals(basis) if s["signed_off_below"] > slot))
+    return are_a_quorum(chain, slot, (s for s in _seals(basis) if s["signed_off_below"] > slot))
 
 
 def _signers(proof: Json) -> list[int]:
@@ -180,11 +187,6 @@ def _signed_off(chain: Chain, proof: Json) -> int:
     return int(witness)
 
 
-def _left_out(seal: Json, slot: int) -> int:
-    """A bit for each witness of the slot that the seal's signer says it did not admit."""
-    return int(dict(seal.get("benched", [])).get(slot, 0)) if slot in seal["armed"] else -1
-
-
 def _benched_signers(chain: Chain, slot: int, basis: Json, loss: Json) -> dict[int, int]:
     """By place in the draw, the witnesses of a lost promise that a takeover took for benched."""
     kind = _saved(loss)["backing"]["certificate"]["certificate"]["kind"]
@@ -192,7 +194,7 @@ def _benched_signers(chain: Chain, slot: int, basis: Json, loss: Json) -> dict[i
     benched = {
         place: witness
         for place, witness in enumerate(duty.witnesses)
-        if _are_a_quorum(chain, slot, (s for s in seals if _left_out(s, slot) >> place & 1))
+        if are_a_quorum(chain, slot, (s for s in seals if left_out(s, slot) >> place & 1))
     }
     spare = duty.rule.witnesses - duty.rule.receipts
     if kind != "receipt" or chain.rules(slot) < 5 or len(benched) > spare:
@@ -207,7 +209,7 @@ def _denial(chain: Chain, signed: Json, statement: Json) -> int:
     chain.signature(_key(chain, seal["signer"]), "seal", message, signed["signature"])
     if kind == "arm":
         signer, slot = _arm(chain, denied), denied["slot"]
-        denies = _left_out(seal, slot) & ~denied.get("benched", 0)
+        denies = left_out(seal, slot) & ~denied.get("benched", 0)
         require(_covers(seal, slot) and denies, "the seal denies nothing")
     else:
         signer, slot = _vote(chain, denied), _position(denied["fragment"])[0]
@@ -226,15 +228,15 @@ def _seal(chain: Chain, proof: Json) -> int:
 def _counted(chain: Chain, slot: int, basis: Json) -> list[Json]:
     duty = chain.duty(slot)
     seals = [s for s in _seals(basis) if s["signer"] in duty.members and s["covers_from"] <= slot]
-    late = _are_a_quorum(chain, slot, (s for s in seals if s["late_below"] > slot))
+    late = are_a_quorum(chain, slot, (s for s in seals if s["late_below"] > slot))
     opened = max((seal["slot"] for seal in _seals(basis)), default=slot)
     if chain.rules(opened) >= 3 or late or _is_signed_off(chain, slot, basis):
         return seals
     # On an older chain, restarted seals count only if the takeover could not do without them.
     fresh = [seal for seal in seals if seal["restarted_below"] <= slot]
     witnesses = sum(seal["signer"] in duty.witnesses for seal in fresh)
-    unarmed = _are_a_quorum(chain, slot, (s for s in fresh if slot not in s["armed"]))
-    enough = unarmed or (witnesses >= duty.rule.seals and _are_a_quorum(chain, slot, fresh))
+    unarmed = are_a_quorum(chain, slot, (s for s in fresh if slot not in s["armed"]))
+    enough = unarmed or (witnesses >= duty.rule.seals and are_a_quorum(chain, slot, fresh))
     return fresh if enough else seals
 
 
@@ -247,8 +249,8 @@ def _lost_by_seal(chain: Chain, proof: Json) -> int:
     parent = _parent(proof["takeover"])
     require(parent and parent[:2] < lost[:2], "a rival, and no seal, displaced the promise")
     if kind == "arm":
-        unarmed = _are_a_quorum(chain, slot, (s for s in counted if slot not in s["armed"]))
-        bits = _left_out(own[0]["seal"], slot) & ~denied.get("benched", 0)
+        unarmed = are_a_quorum(chain, slot, (s for s in counted if slot not in s["armed"]))
+        bits = left_out(own[0]["seal"], slot) & ~denied.get("benched", 0)
         benched = any(bits >> place & 1 for place in _benched_signers(chain, slot, basis, proof))
         hidden = slot == lost.slot and (benched or (unarmed and parent and parent.slot < slot))
     else:
@@ -274,5 +276,5 @@ def _hidden_slot(chain: Chain, proof: Json) -> int:
     require(parent and parent.slot < slot < first.slot, "the opening does not go round the slot")
     if kind == "takeover":
         denials = (seal for seal in _counted(chain, slot, basis) if slot not in seal["armed"])
-        require(_are_a_quorum(chain, slot, denials), "the takeover took the slot for armed")
+        require(are_a_quorum(chain, slot, denials), "the takeover took the slot for armed")
     return _signers(loss)[0]

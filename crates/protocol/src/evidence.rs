@@ -122,6 +122,7 @@ impl EquivocationDetector {
                         found.extend(seals.iter().flat_map(|seal| watch.seal(seal)));
                     }
                 }
+                found.extend(fragment.false_opening());
             }
             Message::Compact(compact) => found.extend(watch.header(&compact.header)),
             Message::Headers(headers) => found.extend(headers.iter().filter_map(|header| watch.header(header))),

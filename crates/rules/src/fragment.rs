@@ -8,7 +8,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Certificate, ChainId, Entries, FragmentId, Hash, Header, Invalid, Opening, Schedule, SecretKey,
+    Batch, Certificate, ChainId, Entries, FragmentId, Hash, Header, Invalid, Offence, Opening, Schedule, SecretKey,
     SignedHeader, Slot, Verify, error::require, merkle,
 };
 
@@ -25,7 +25,8 @@ pub struct Fragment {
     entries_checked: bool,
     id: FragmentId,
     tree: OnceLock<Arc<merkle::Tree>>,
-    verdict: OnceLock<Result<(), Invalid>>,
+    /// That of its contents, and whether its opening is false.
+    verdict: OnceLock<(Result<(), Invalid>, bool)>,
 }
 
 impl Fragment {
@@ -145,14 +146,21 @@ impl Fragment {
     ///
     /// The verdict is remembered, so a worker thread can pay for it ahead of the protocol's thread.
     pub fn check_contents(&self, schedule: &Schedule) -> Result<(), Invalid> {
-        if let Some(verdict) = self.verdict.get() {
+        if let Some((verdict, _)) = self.verdict.get() {
             return verdict.clone();
         }
         let verdict = self.judge_contents(schedule);
         if verdict.as_ref().err().is_none_or(Invalid::is_senders_fault) {
-            self.verdict.get_or_init(|| verdict.clone());
+            let is_false = |opening: &Opening| opening.is_false(&self.header, schedule) == Ok(true);
+            self.verdict.get_or_init(|| (verdict.clone(), verdict.is_err() && self.opening().is_some_and(is_false)));
         }
         verdict
+    }
+
+    /// The proof against its leader, if [`Fragment::check_contents`] has found that its opening does not lead to its parent.
+    pub fn false_opening(&self) -> Option<Offence> {
+        let opening = self.opening().filter(|_| self.verdict.get().is_some_and(|(_, is_false)| *is_false))?;
+        Some(Offence::FalseOpening { header: self.header, opening: Box::new(opening.clone()) })
     }
 
     fn judge_contents(&self, schedule: &Schedule) -> Result<(), Invalid> {

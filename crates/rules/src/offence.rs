@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ArmVote, Batch, Bench, Certificate, FinalOpening, FragmentId, GatewayId, Header, HiddenSlot, Invalid, LostPromise,
-    Promise, Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
+    Opening, Promise, Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
     error::require,
     loss::{Harm, Loss},
+    opening::FALSE_OPENING_RULES,
 };
 
 /// The most headers that a proof may use to connect two receipts.
@@ -40,6 +41,8 @@ pub enum Offence {
     VacatedBySeal { denied: Statement, saved: Box<Promise>, block: Arc<SignedBlock>, takeover: Box<FinalOpening> },
     /// The slot of a saved promise passed for unarmed, or some of its signers for benched. Those signers pay until its opening shows who lied.
     HiddenSlot(Box<HiddenSlot>),
+    /// A leader signed a slot's first fragment, whose opening does not lead to its parent.
+    FalseOpening { header: SignedHeader, opening: Box<Opening> },
 }
 
 /// Shows that one fragment is no ancestor of another. Two at the same position need no headers.
@@ -151,7 +154,9 @@ impl Offence {
 
     pub fn offender(&self, schedule: &Schedule) -> Result<GatewayId, Invalid> {
         Ok(match self {
-            Offence::ConflictingHeaders(header, _) => schedule.duty(header.slot)?.leader,
+            Offence::ConflictingHeaders(header, _) | Offence::FalseOpening { header, .. } => {
+                schedule.duty(header.slot)?.leader
+            }
             Offence::ConflictingReceipts { low, .. } => low.signer,
             Offence::ConflictingArms { armed, .. } => armed.signer,
             Offence::FalseSeal { seal, .. } => seal.signer,
@@ -183,7 +188,7 @@ impl Offence {
     /// The slot that the lie is about.
     pub fn slot(&self) -> Slot {
         match self {
-            Offence::ConflictingHeaders(header, _) => header.slot,
+            Offence::ConflictingHeaders(header, _) | Offence::FalseOpening { header, .. } => header.slot,
             Offence::ConflictingReceipts { low, .. } => low.fragment.position.slot,
             Offence::ConflictingArms { armed, .. } => armed.slot,
             Offence::FalseSeal { denied, .. }
@@ -210,10 +215,11 @@ impl Offence {
             },
             Offence::SignedOff { .. } | Offence::VacatedBySignOff { .. } => "signed_off",
             Offence::HiddenSlot(_) => "hidden_slot",
+            Offence::FalseOpening { .. } => "false_opening",
         }
     }
 
-    /// Whether its parts contradict each other, taking their signatures as checked.
+    /// Whether its parts contradict each other, taking their signatures as checked. Only the schedule shows that an opening is false.
     pub fn is_contradiction(&self) -> bool {
         match self {
             Offence::ConflictingHeaders(a, b) => a.conflicts_with(b),
@@ -226,6 +232,7 @@ impl Offence {
             }
             Offence::FalseSeal { seal, denied, loss } => loss.is_none() && denied.convicts(seal),
             Offence::HiddenSlot(hidden) => hidden.is_left_out(),
+            Offence::FalseOpening { header, opening } => header.opening == Some(opening.hash()),
             Offence::SignedOff { witness, .. } | Offence::VacatedBySignOff { witness, .. } => {
                 self.loss().is_some_and(|(loss, takeover)| loss.went_unheard(*witness, takeover))
             }
@@ -249,6 +256,15 @@ impl Verify for Offence {
             Offence::ConflictingReceipts { low, high, .. } => vec![low, high],
             Offence::ConflictingArms { armed, denial } => vec![armed, denial],
             Offence::HiddenSlot(hidden) => vec![&**hidden],
+            Offence::FalseOpening { header, opening } => {
+                require(
+                    schedule.rules(header.slot)? >= FALSE_OPENING_RULES,
+                    "these rules take no proof of a false opening",
+                )?;
+                // At once, so that nobody but a leader can have a made-up opening walked.
+                header.verify(schedule)?;
+                return require(opening.is_false(header, schedule)?, "the opening leads to the header's parent");
+            }
             Offence::FalseSeal { seal, denied, .. } => {
                 // Only the signature: a liar could otherwise escape by citing a floor too old for anyone to check.
                 seal.collect_signature(schedule, batch)?;

@@ -15,6 +15,9 @@ use crate::{
 /// The largest opening, so that a fragment always fits in a message.
 pub const MAX_OPENING_BYTES: usize = 2 * 1024 * 1024;
 
+/// From this version of the rules on, an opening that does not lead to its fragment's parent convicts the leader.
+pub(crate) const FALSE_OPENING_RULES: u32 = 8;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Basis {
@@ -72,6 +75,15 @@ impl Opening {
         match schedule.rules(first.slot)? {
             1 | 2 => by(Counting::WithLateSeals).or_else(|_| by(Counting::Current)),
             _ => by(Counting::Current),
+        }
+    }
+
+    /// Whether it fails to lead to the parent of `first`, whatever its signatures. An honest leader has called [`Opening::parent`]
+    /// before it signs. An error says only that the schedule cannot tell.
+    pub(crate) fn is_false(&self, first: &Header, schedule: &Schedule) -> Result<bool, Invalid> {
+        match self.justify(first, schedule) {
+            Err(unknown) if !unknown.is_senders_fault() => Err(unknown),
+            verdict => Ok(verdict.is_err()),
         }
     }
 

@@ -187,11 +187,12 @@ def test_proofs_of_every_kind(chain: Chain) -> None:
             offences.offender(chain, case["offence"])
 
 
-def test_proofs_about_benched_witnesses() -> None:
-    chain = Chain(vectors("benches")["genesis"])
-    for case in vectors("benches")["valid"]:
+@pytest.mark.parametrize("name", ["benches", "openings"])
+def test_proofs_about_benched_witnesses_and_false_openings(name: str) -> None:
+    chain = Chain(vectors(name)["genesis"])
+    for case in vectors(name)["valid"]:
         assert offences.offender(chain, case["offence"]) == case["offender"], case["name"]
-    for case in vectors("benches")["invalid"]:
+    for case in vectors(name)["invalid"]:
         with pytest.raises(InvalidError):
             offences.offender(chain, case["offence"])
 

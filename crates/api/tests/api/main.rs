@@ -17,6 +17,7 @@ mod hoarding;
 mod limits;
 mod losses;
 mod node;
+mod openings;
 mod outcomes;
 mod pipelines;
 mod proofs;

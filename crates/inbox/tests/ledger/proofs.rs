@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Fork, Fragment, GatewayId, Header, LostPromise, Offence, Report, Seal, Slot, Statement, Verify,
+    ArmVote, Basis, Entries, Fork, Fragment, GatewayId, Header, LostPromise, Offence, Opening, Report, Seal, Slot,
+    Statement, Verify,
     VoteKind::{self, Checkpoint, Receipt},
 };
 
@@ -178,4 +179,54 @@ fn whoever_lacks_the_key_of_a_false_seal_is_told_which_epoch_to_fetch() {
     assert_eq!(proof.verify(&schedule), Err(tidewater_rules::Invalid::UnknownSlot(slot)));
     schedule.insert(world.schedule().epoch(slot).unwrap().clone());
     assert_eq!(proof.verify(&schedule), Ok(()));
+}
+
+#[test]
+fn from_version_8_an_opening_convicts_its_leader_exactly_if_it_does_not_lead_to_the_parent() {
+    for version in [7, 8] {
+        let mut world = World::of_version(version, 8);
+        world.run(1);
+        let (slot, last) = (Slot(2), world.log[0].header().header);
+        let (closing, leader) = (Header { closing: true, ..last }, world.leader(slot));
+        let votes =
+            |count| Vec::from_iter((0..count).map(|id| ArmVote::sign(&world.chain, &key(id), id, slot, Slot(1))));
+        let floor = world.certificate(Receipt, &world.log[0]);
+        let takeover = |count| {
+            let seal = |id| Seal { armed: vec![Slot(1)], ..Seal::blank(slot, id, floor.clone()) };
+            let seals = (0..count).map(|id| Arc::new(seal(id).sign(&world.chain, &key(id)))).collect();
+            Opening::new(votes(6), Basis::Takeover { floor: floor.clone(), seals })
+        };
+        let handoff = |count| Opening::new(votes(count), Basis::Closing(closing));
+        for (parent, opening, is_false) in [
+            (closing, handoff(6), false),
+            (last, handoff(6), true),
+            (closing, handoff(5), true),
+            (last, takeover(8), false),
+            (Header::genesis(&world.chain), takeover(8), true),
+            (last, takeover(5), true),
+        ] {
+            let sign = |signer| {
+                Fragment::sign(
+                    &world.chain,
+                    &key(signer),
+                    &parent,
+                    Some((slot, opening.clone())),
+                    Entries::default(),
+                    false,
+                )
+            };
+            let proof = |first: &Fragment, opening: &Opening| Offence::FalseOpening {
+                header: *first.header(),
+                opening: Box::new(opening.clone()),
+            };
+            let (first, mut world) = (sign(leader), world.clone());
+            assert_eq!(first.check_contents(world.schedule()).is_err(), is_false);
+            assert_eq!(first.false_opening(), is_false.then(|| proof(&first, &opening)));
+            for framed in [proof(&first, &handoff(1)), proof(&sign(leader ^ 1), &opening)] {
+                assert!(world.report(&framed, 1).is_err());
+            }
+            let is_slashed = world.report(&proof(&first, &opening), 1).is_ok() && world.state.proof(leader).is_some();
+            assert_eq!(is_slashed, is_false && version == 8);
+        }
+    }
 }

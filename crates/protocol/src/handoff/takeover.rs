@@ -278,7 +278,7 @@ impl Candidate {
                         return None;
                     }
                     let opening = fitted(&ctx.schedule, slot, votes, floor, chosen, tip);
-                    opening.parent(slot, &ctx.schedule).ok()?;
+                    opening.parent(slot, &ctx.schedule).ok().filter(|parent| *parent == tip)?;
                     if let Some(objection) = ctx.objection_to(slot, &opening) {
                         self.waiting_for = Some(objection.awaited().into());
                         if matches!(objection, tidewater_safety::Objection::Unread) {

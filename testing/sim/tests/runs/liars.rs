@@ -66,9 +66,9 @@ fn a_hidden_tail_survives_two_lying_witnesses_and_a_forking_successor() {
 }
 
 #[test]
-fn a_leader_that_opens_on_an_older_fragment_at_a_clean_handoff_loses_its_slot() {
+fn a_leader_that_opens_on_an_older_fragment_at_a_clean_handoff_loses_its_slot_and_its_stake() {
     let outcomes = each_seed(4, |seed| busy(seed, 10).with(3_000, Successors(1), Lie(L::Fork), Some(3_000)));
-    assert_eq!(["fork", "takeover", "slashing"].map(|path| count(&outcomes, path)), [4, 4, 0]);
+    assert_eq!(["fork", "takeover", "slashing"].map(|path| count(&outcomes, path)), [4, 4, 4]);
 }
 
 #[test]
