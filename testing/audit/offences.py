@@ -1,11 +1,10 @@
 """Verifies proofs of lying."""
 
-from collections.abc import Iterable
 
 from . import formats as f
 from . import openings
 from .borsh import U64, Json, require, variant
-from .chain import Chain, quorum, require_chain
+from .chain import Chain, require_chain
 from .formats import Header
 from .openings import are_a_quorum, left_out
 

@@ -1,4 +1,4 @@
-"""Works out which parent an opening leads to, under version 8 of the rules. It checks no signature."""
+"""Which parent an opening leads to, under version 8 of the rules. No signature is checked."""
 
 from collections.abc import Iterable
 from itertools import pairwise
@@ -48,7 +48,9 @@ def _parent(chain: Chain, slot: int, opening: Json) -> Header:
     _need(len(f.OPENING.encode(opening)) <= MAX_OPENING_BYTES)
     _need(_ascend(votes) and all(vote["slot"] == slot for vote in votes))
     admitted = sum(
-        are_a_quorum(chain, slot, (vote for vote in votes if not vote.get("benched", 0) >> place & 1))
+        are_a_quorum(
+            chain, slot, (vote for vote in votes if not vote.get("benched", 0) >> place & 1)
+        )
         for place in range(duty.rule.witnesses)
     )
     _need(admitted >= duty.rule.receipts)
@@ -116,7 +118,9 @@ def _longest(
     def holders(header: Header) -> int:
         return sum(_at(report, header.sequence) == header for report in reports)
 
-    held = ([header for header in report if holders(header) >= duty.rule.seals] for report in reports)
+    held = (
+        [header for header in report if holders(header) >= duty.rule.seals] for report in reports
+    )
     raised = max((each[-1] for each in held if each), key=lambda h: (h[:2], h.hash), default=None)
     if raised and (not floor or raised[:2] > floor[:2]):
         floor = raised

@@ -15,7 +15,8 @@ const OPENED: Slot = Slot(3);
 /// Each opening comes on the parent that it leads to, if any, and two come on another too. No signature inside it counts, so floors have none.
 #[test]
 fn proofs_of_false_openings() {
-    let world = World::of(Genesis { version: 8, ..genesis() });
+    // With ten gateways, a quorum of seven can have too few of the seven witnesses.
+    let world = World::of(Genesis { version: 8, gateways: genesis().gateways[..10].to_vec(), ..genesis() });
     let (schedule, chain) = (world.schedule(), &world.chain);
     let first = *world.save(&[]).0.header();
     let child = |parent: &Header, count| *world.fragment(parent, Slot(1), &world.transactions(count, 0)).header();
@@ -34,8 +35,8 @@ fn proofs_of_false_openings() {
             Some(Arc::new(edit(seal, duty.witnesses.iter().position(|it| *it == id))?.sign(chain, &gateway_key(id))))
         };
         Opening::new(
-            votes(8, 1, None),
-            Basis::Takeover { floor: floor.clone(), seals: (0..11).filter_map(seal).collect() },
+            votes(7, 1, None),
+            Basis::Takeover { floor: floor.clone(), seals: (0..10).filter_map(seal).collect() },
         )
     };
     let report =
@@ -61,10 +62,10 @@ fn proofs_of_false_openings() {
         Some(Seal { covers_from: Slot(2), signed_off_below: Slot(2), passed_on, ..seal })
     };
     let openings = [
-        ("a clean handoff", handoff(votes(8, 1, None)), Some(closing)),
-        ("a handoff with too few votes", handoff(votes(7, 1, None)), None),
-        ("a handoff whose votes name a later slot", handoff(votes(8, 2, None)), None),
-        ("a handoff that admits no witness", handoff(votes(8, 1, Bench::of(&duty, |_| true))), None),
+        ("a clean handoff", handoff(votes(7, 1, None)), Some(closing)),
+        ("a handoff with too few votes", handoff(votes(6, 1, None)), None),
+        ("a handoff whose votes name a later slot", handoff(votes(7, 2, None)), None),
+        ("a handoff that admits no witness", handoff(votes(7, 1, Bench::of(&duty, |_| true))), None),
         ("a takeover with the longer branch", holding(duty.rule.seals - 1), Some(*above_rival)),
         ("a takeover whose shorter branch can have no saved rival", holding(duty.rule.seals), Some(*one)),
         ("a takeover with too few witnesses", takeover(&|seal, place| is_heard(place).then_some(seal)), None),
