@@ -48,7 +48,7 @@ pub const WAITS_FOR_SILENT: &str =
     "a start needs every other replica, or else its operator's `tidewater rejoin`, and these have not answered";
 /// How it begins while a start on restored folders waits for gateways or archives. Their names follow.
 pub const WAITS_AFTER_RESTORE: &str = "most replicas' folders are copies, old or empty, so a start needs every gateway and \
-                                       archive, or else its operator's `tidewater rejoin`, and these have not answered";
+                                       archive, or else `tidewater rejoin --config FILE --restored`, and these have not answered";
 /// How the status ends while others know of a block that no log has.
 pub const NEEDS_NEWER_FOLDER: &str = "so going on would fork the ledger; start any replica on a newer folder";
 const LISTENS: &str = "no leader runs, so it asks the gateways and the archives whether they have later blocks";

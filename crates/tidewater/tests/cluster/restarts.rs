@@ -108,10 +108,15 @@ async fn two_replicas_that_restart_beside_a_dead_one_go_on_by_command_but_not_fr
     }
 
     bench.stop("ledger-0", Signal::KILL).await;
-    for is_old in [true, false] {
+    // First the old folders, then copies of the newest, and then the newest.
+    for (other, refusal) in [("other", Some("would fork")), ("copy", Some("are copies")), ("other", None)] {
         for (name, folder) in left.iter().zip(&folders) {
             bench.stop(name, Signal::KILL).await;
-            renameat_with(CWD, folder, CWD, folder.with_extension("other"), RenameFlags::EXCHANGE).unwrap();
+            if other == "copy" {
+                let newest_and_copy = ["other", "copy"].map(|name| folder.with_extension(name));
+                assert!(Command::new("cp").arg("-a").args(newest_and_copy).status().unwrap().success());
+            }
+            renameat_with(CWD, folder, CWD, folder.with_extension(other), RenameFlags::EXCHANGE).unwrap();
         }
         left.iter().for_each(|name| bench.restart(name));
         for name in left {
@@ -119,30 +124,15 @@ async fn two_replicas_that_restart_beside_a_dead_one_go_on_by_command_but_not_fr
                 async || get(&bench.node(name).api, "/readyz").await.filter(|why| why.contains("answered: ledger-0\n"));
             eventually("it waits for the dead one", why).await;
         }
-        if is_old {
-            fails(&dir, &rejoin("ledger-1"), "would fork");
+        if let Some(why) = refusal {
+            fails(&dir, &rejoin("ledger-1"), why);
+        }
+        if other == "copy" {
+            assert!(succeeds(&dir, &format!("{} --restored", rejoin("ledger-1"))).contains("--restored --confirm"));
         }
     }
     assert!(Report::of(&bench.node("ledger-1").config).says("ledger", "`tidewater rejoin --config"));
     fails(&dir, &format!("{} --confirm 0", rejoin("ledger-1")), "another wait");
-
-    // Nothing shows that a copy has all that the dead one has.
-    let (folder, own) = (&folders[1], folders[1].with_extension("own"));
-    bench.stop("ledger-2", Signal::KILL).await;
-    assert!(Command::new("cp").arg("-a").args([folder, &own]).status().unwrap().success());
-    for is_copy in [true, false] {
-        renameat_with(CWD, folder, CWD, &own, RenameFlags::EXCHANGE).unwrap();
-        bench.restart("ledger-2");
-        let why = async || {
-            get(&bench.node("ledger-2").api, "/readyz").await.filter(|why| why.contains("answered: ledger-0\n"))
-        };
-        eventually("it waits for the dead one", why).await;
-        if is_copy {
-            fails(&dir, &rejoin("ledger-2"), "the folders of ledger-2 are copies");
-            assert!(succeeds(&dir, &format!("{} --restored", rejoin("ledger-2"))).contains("--restored --confirm"));
-            bench.stop("ledger-2", Signal::KILL).await;
-        }
-    }
     for name in left {
         // The first may vouch for the second.
         let text = String::from_utf8(outcome(&dir, &rejoin(name)).stdout).unwrap();

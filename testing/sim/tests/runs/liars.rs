@@ -194,18 +194,28 @@ fn a_leader_that_censors_at_one_gateway_delays_nobody_for_long() {
     assert!(slowest_ms < 500, "the victims wait for {slowest_ms} ms");
 }
 
-/// Expected to fail. Each says that it is working, as an honest successor on a slow line would, and so gets as much time.
-#[test]
-#[should_panic(expected = "the liars have stopped saving")]
-fn successors_that_lie_in_a_row_stop_saving_for_under_ten_seconds() {
+fn lie_in_a_row(version: u32) {
     let plan = |liars| {
-        let plan = Plan { heal_ms: 18_000, bursts_per_s: 1, ..Plan::calm(0, 24) };
+        let plan = Plan { version, heal_ms: 18_000, bursts_per_s: 1, ..Plan::calm(0, 24) };
         plan.with(3_000, Successors(liars), Lie(L::Fork), Some(15_000)).with(3_100, Leader, PowerLoss, Some(100))
     };
     each_seed(1, |_| plan(3));
     let outcome = tidewater_sim::run(&plan(7), false);
     assert!(outcome.violations.iter().all(|found| found.contains("saving stopped")), "{outcome:?}");
     assert!(outcome.longest_gap_ms < 10_000, "the liars have stopped saving for {} ms", outcome.longest_gap_ms);
+}
+
+#[test]
+fn successors_that_are_convicted_in_a_row_stop_saving_for_under_ten_seconds() {
+    lie_in_a_row(8);
+}
+
+/// Expected to fail. Under version 7 nothing convicts them. Each says that it is working, as an honest successor on a slow line
+/// would, and so gets as much time.
+#[test]
+#[should_panic(expected = "the liars have stopped saving")]
+fn successors_that_lie_in_a_row_stop_saving_for_under_ten_seconds() {
+    lie_in_a_row(7);
 }
 
 /// Expected to fail. Seven of eight gateways are convicted, and the eighth has used up its slots of the next 32 s.
