@@ -2,6 +2,7 @@
 
 Every replica that had a block can be restored from an older backup. Nothing on their disks shows that, so only others can stop them from
 [signing its height again](bugs/restored-replicas-fork-before-anyone-shows-a-block.md). [The manual](../docs/internals/base-ledger.md#later-blocks) has the rule.
+The time limits below now hold only for folders that [show no sign of a restore](noticing-a-restored-replica.md).
 
 ## Options
 
