@@ -2,7 +2,8 @@
 //!
 //! The two look alike, so the node goes by how they answer to its own rate. Its own queue drains after a cut. A delay that
 //! does not is taken for the links' new length, and the cut is lifted. That is a trial, since a queue that other traffic keeps
-//! full does not drain either. If the higher rate brings more drops than the cut did, or more delay that stays, the cut is back.
+//! full does not drain either. If the higher rate brings more drops than the cut did, or at once brings more delay that stays,
+//! the cut is back.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,10 @@ const DRAINED: Micros = 35 * MS;
 const STEEP_ONE_IN: Micros = 16;
 /// Links also vary by themselves, so less growth than this fails no trial.
 const LEAST_GROWTH: Micros = 30 * MS;
+/// A queue grows within this time of lifting a cut. Growth that begins later has another cause, and gets a trial of its own.
+const ANSWERS_WITHIN: Micros = 1_500 * MS;
+/// No change of route adds this much. A delay that grows beyond it is a queue, even if this node sends too little to move it.
+const LONGEST_DETOUR: Micros = 300 * MS;
 /// By then every receiver leaves the new length out by itself.
 const TRIAL_LASTS: Micros = 32 * SECOND;
 /// A trial's drops are judged this often, each time against the cut's share of them, this margin, and so many standard errors.
@@ -83,6 +88,15 @@ pub struct Lengthening {
     pub growth: f64,
 }
 
+/// What most links have reported in a period.
+#[derive(Clone, Copy)]
+pub struct Delays {
+    /// The delay above the least of the last half minute, and the part of it that no trial takes for distance.
+    pub added: Micros,
+    pub queueing: Micros,
+    pub round_trip: Micros,
+}
+
 /// The time since a cut, for as long as the delay stands.
 struct Spell<R> {
     uncut: R,
@@ -123,6 +137,8 @@ struct Trial<R> {
     lifted: R,
     /// The least round trip as it began.
     round_trip: Micros,
+    /// The delay has grown faster than it did under the cut, as soon as that was lifted.
+    has_answered: bool,
     tolerated_share: f64,
     samples: BTreeMap<PublicKey, DeliverySample>,
     judged_at: Micros,
@@ -132,6 +148,12 @@ struct Trial<R> {
 }
 
 impl<R> Trial<R> {
+    fn has_built_a_queue(&mut self, now: Micros, delays: Delays) -> bool {
+        self.has_answered |= delays.queueing >= QUEUED && now < self.lengthening.at + ANSWERS_WITHIN;
+        // A route that changes back and forth gets no longer than it was.
+        (self.has_answered || delays.added >= LONGEST_DETOUR) && delays.round_trip >= self.round_trip + LEAST_GROWTH
+    }
+
     fn has_more_drops(&mut self, now: Micros) -> bool {
         if now >= self.judged_at + DROPS_EVERY {
             let sample = DeliverySample::common(std::mem::take(&mut self.samples).into_values());
@@ -204,15 +226,14 @@ impl<R: Copy> Distance<R> {
         }
     }
 
-    /// Takes the least delay and round trip that links reported in a period. Returns the rate to go back to, if any.
-    pub fn judge(&mut self, now: Micros, delay: Micros, round_trip: Micros) -> Option<R> {
+    /// Returns the rate to go back to, if any.
+    pub fn judge(&mut self, now: Micros, delays: Delays) -> Option<R> {
+        let Delays { queueing, round_trip, .. } = delays;
         self.trial.take_if(|trial| now > trial.lengthening.at + TRIAL_LASTS);
-        self.spell.take_if(|_| delay < QUEUED);
-        let growth = self.spell.as_mut().and_then(|spell| spell.unmoved(now, delay, round_trip));
-        // A route that changes back and forth gets no longer than it was.
-        let has_failed = |trial: &mut Trial<R>| {
-            trial.has_more_drops(now) || growth.is_some() && round_trip >= trial.round_trip + LEAST_GROWTH
-        };
+        self.spell.take_if(|_| queueing < QUEUED);
+        let growth = self.spell.as_mut().and_then(|spell| spell.unmoved(now, queueing, round_trip));
+        let has_failed =
+            |trial: &mut Trial<R>| trial.has_more_drops(now) || trial.has_built_a_queue(now, delays) && growth.is_some();
         if now >= self.failures.1 + FAILURES_COUNT_FOR {
             self.failures.0 = 0;
         }
@@ -231,6 +252,7 @@ impl<R: Copy> Distance<R> {
             lengthening: Lengthening { at: now, growth: growth + GROWTH_MARGIN },
             lifted: spell.uncut,
             round_trip,
+            has_answered: false,
             tolerated_share: spell.sample.tolerated_share(),
             samples: BTreeMap::new(),
             judged_at: now,

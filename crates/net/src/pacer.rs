@@ -18,7 +18,7 @@ use tidewater_rules::PublicKey;
 use self::overrun::Overrun;
 use crate::{
     MS, Micros, SECOND,
-    distance::{DeliverySample, Distance, Lengthening},
+    distance::{Delays, DeliverySample, Distance, Lengthening},
 };
 
 /// A link with a standing queue of this much counts as queued. No tier but the first builds as much.
@@ -106,8 +106,7 @@ impl Tier {
 /// What one report says of the line.
 pub struct Evidence {
     pub peer: PublicKey,
-    pub queueing: Micros,
-    pub round_trip: Micros,
+    pub delays: Delays,
     pub sample: DeliverySample,
     /// The bytes that have left the line for this link since its last report, with those that were lost later.
     pub carried_bytes: usize,
@@ -116,8 +115,8 @@ pub struct Evidence {
 #[derive(Default)]
 struct Period {
     started_at: Micros,
-    /// The standing queue that each peer reported last.
-    queues: BTreeMap<PublicKey, Micros>,
+    /// What each peer reported last.
+    delays: BTreeMap<PublicKey, Delays>,
     samples: BTreeMap<PublicKey, DeliverySample>,
     least_round_trip: Option<Micros>,
     carried_bytes: usize,
@@ -127,21 +126,25 @@ struct Period {
 }
 
 impl Period {
-    fn sorted_queues(&self) -> Vec<Micros> {
-        let mut queues = Vec::from_iter(self.queues.values().copied());
-        queues.sort_unstable();
-        queues
+    fn sorted(&self, part: fn(&Delays) -> Micros) -> Vec<Micros> {
+        let mut values = Vec::from_iter(self.delays.values().map(part));
+        values.sort_unstable();
+        values
     }
 
-    /// The delay that over three quarters of the peers report. The rest may have had nothing since the queue formed.
-    fn queueing(&self) -> Option<Micros> {
-        let queues = self.sorted_queues();
-        queues.get(queues.len().saturating_sub(1) / 4).copied()
+    /// The delays that over three quarters of the peers report. The rest may have had nothing since the queue formed.
+    fn common_delays(&self) -> Option<Delays> {
+        let common = |part| self.sorted(part).get(self.delays.len().saturating_sub(1) / 4).copied();
+        Some(Delays {
+            added: common(|delays| delays.added)?,
+            queueing: common(|delays| delays.queueing)?,
+            round_trip: self.least_round_trip?,
+        })
     }
 
     /// The median of the links' delays, if they can be those of one queue that all share.
     fn common_queue(&self) -> Option<Micros> {
-        let queues = self.sorted_queues();
+        let queues = self.sorted(|delays| delays.queueing);
         let median = *queues.get(queues.len() / 2)?;
         let is_alike = |queue: &&Micros| queue.abs_diff(median) as f64 <= ALIKE_SHARE * median as f64;
         let alike = queues.iter().filter(is_alike).count();
@@ -291,18 +294,17 @@ impl Pacer {
     pub fn hear(&mut self, now: Micros, evidence: Evidence) {
         self.end_period_if_over(now);
         let period = &mut self.period;
-        period.queues.insert(evidence.peer, evidence.queueing);
+        period.delays.insert(evidence.peer, evidence.delays);
         let sample = period.samples.entry(evidence.peer).or_default();
         *sample = sample.plus(evidence.sample);
         period.carried_bytes += evidence.carried_bytes;
-        period.least_round_trip = Some(period.least_round_trip.unwrap_or(Micros::MAX).min(evidence.round_trip));
+        period.least_round_trip = Some(period.least_round_trip.unwrap_or(Micros::MAX).min(evidence.delays.round_trip));
         self.distance.hear(evidence.peer, evidence.sample);
     }
 
     fn judge(&mut self, now: Micros, period: &Period) {
-        if let Some((delay, round_trip)) = period.queueing().zip(period.least_round_trip)
-            && let Some((measured, bytes_per_s)) = self.distance.judge(now, delay, round_trip)
-        {
+        let delays = period.common_delays();
+        if let Some((measured, bytes_per_s)) = delays.and_then(|delays| self.distance.judge(now, delays)) {
             return self.go_back(now, measured, bytes_per_s);
         }
         let seconds = (now - period.started_at) as f64 / SECOND as f64;
@@ -321,7 +323,8 @@ impl Pacer {
             self.easing_to.take_if(|_| self.bytes_per_s >= target);
         }
         // A node without watched links, such as a follower, has no way to find its line full.
-        let Some(queueing) = period.queueing().or((period.watched_bytes == 0).then_some(0)) else { return };
+        let queueing = delays.map(|delays| delays.queueing);
+        let Some(queueing) = queueing.or((period.watched_bytes == 0).then_some(0)) else { return };
         let sent_before = std::mem::replace(&mut self.sent_bytes_per_s, sent);
         // What one period has sent shows only in the next one's reports.
         let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;

@@ -6,7 +6,7 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     Class, Config, MS, Micros, SECOND,
-    distance::{DeliverySample, Lengthening},
+    distance::{Delays, DeliverySample, Lengthening},
     endpoint::Shared,
     inbound::report_delay,
     limits::Bucket,
@@ -162,7 +162,8 @@ impl Path {
         let carried_bytes = (sample.arrived_bytes as f32 / (1.0 - self.loss(now, shared).rate.min(0.5))) as usize;
         let mut pacer = shared.pacer.lock();
         let queueing = self.less_distance(delay, elapsed, pacer.lengthening());
-        pacer.hear(now, Evidence { peer, queueing, round_trip: self.round_trip, sample, carried_bytes });
+        let delays = Delays { added: delay, queueing, round_trip: self.round_trip };
+        pacer.hear(now, Evidence { peer, delays, sample, carried_bytes });
         self.queueing = queueing;
         self.queued_since = (queueing >= QUEUED).then(|| self.queued_since.unwrap_or(now));
         if queueing < QUEUED {
@@ -206,12 +207,11 @@ impl Path {
     }
 
     fn jitter(&self) -> Micros {
-        self.calm.get().zip(self.least.get()).map_or(0, |(calm, least)| 2 * calm.saturating_sub(least))
-    }
-
-    /// How long a block and its report take with no queue, and a margin.
-    pub fn calm_timeout(&self, class: Class) -> Micros {
-        self.calm.get().unwrap_or(self.round_trip) + self.jitter() + report_delay(class) + QUEUEING
+        let (Some(calm), Some(least), Some(present)) = (self.calm.get(), self.least.get(), self.present.get()) else {
+            return 0;
+        };
+        // After a link has got longer, `calm` can follow before `least` does. The difference is then no jitter.
+        2 * calm.saturating_sub(least).min(self.round_trip.saturating_sub(present) + QUEUEING)
     }
 
     /// How long after a block was sent a report that lacks it means loss rather than reordering.
@@ -227,6 +227,11 @@ impl Path {
     /// How long after a block was sent its report is overdue.
     pub fn timeout(&self, class: Class) -> Micros {
         self.loss_delay() + report_delay(class)
+    }
+
+    /// How long a block may go without a report before the path counts as backed up: a timeout, and a short queue.
+    pub fn patience(&self, class: Class) -> Micros {
+        self.timeout(class) + QUEUEING
     }
 
     /// Whether the node's ration lets a short or a `long` transmission start.

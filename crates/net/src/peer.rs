@@ -165,7 +165,7 @@ impl Peer {
     }
 
     pub fn is_backed_up(&self, now: Micros, class: Class) -> bool {
-        let overdue = now.saturating_sub(self.path.calm_timeout(class));
+        let overdue = now.saturating_sub(self.path.patience(class));
         let is_late = |at: usize| self.sessions[at].is_waiting(class) || self.sessions[at].is_late(class, overdue);
         !self.queues[class as usize].is_empty() || self.current(now).is_some_and(is_late)
     }

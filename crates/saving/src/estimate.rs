@@ -62,6 +62,7 @@ impl Context {
         uplink.is_unheard = net.is_unheard;
         distance.round_trip = net.round_trip.unwrap_or(distance.round_trip);
         distance.present_round_trip = net.present_round_trip.unwrap_or(distance.present_round_trip);
+        (uplink.round_trip, uplink.gateways) = (distance.round_trip.max(distance.present_round_trip), gateways);
         (distance.loss, distance.gateways) = (net.loss, gateways);
     }
 }

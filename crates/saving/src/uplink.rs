@@ -49,6 +49,9 @@ pub struct Uplink {
     pub limit_bytes_per_s: Option<u64>,
     pub unrelayed_bytes: usize,
     pub is_unheard: bool,
+    /// The present round trip to a typical gateway, and how many gateways share a leader.
+    pub round_trip: Span,
+    pub gateways: usize,
     /// The rate of the log, which every line has carried.
     pub log_bytes_per_s: u64,
     /// Takeover has followed takeover. The line may be too slow though it has not shown that, or the processors may be.

@@ -14,10 +14,13 @@
 //!   shorten that. So the holder keeps its usual pace through such pauses.
 
 use tidewater_rules::Slot;
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<usize> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())) }} }
 
 use crate::uplink::Uplink;
 use tidewater_time::{Moment, MovingAverage, Span};
 
+/// The times of [`Terms`] allow for round trips between gateways up to this, and grow with a longer one.
+const NEAR: Span = Span::from_ms(20);
 /// What is assumed of a trip before any has been measured.
 const FIRST_TRIP: Span = Span::from_ms(25);
 /// A silence is unusual once it is this much longer than a trip.
@@ -52,6 +55,21 @@ pub(crate) struct Terms {
     /// A window that is not used grows up to this, so that a surge finds room.
     pub idle_bytes: usize,
     pub max_bytes: usize,
+    /// If every gateway holds such a window, the most that their idle windows come to. A large set has smaller steps too.
+    pub all_idle_bytes: Option<usize>,
+}
+
+impl Terms {
+    fn among(self, gateways: usize) -> Terms {
+        let share = self.all_idle_bytes.map_or(usize::MAX, |all| all * knob!("ALL", 100) / 100 / gateways.max(1));
+        let idle_bytes = self.idle_bytes.min(share);
+        Terms { idle_bytes, step_bytes: if knob!("STEP", 1) == 1 {self.step_bytes * idle_bytes / self.idle_bytes} else {self.step_bytes}, ..self }
+    }
+}
+
+/// By how much the round trip is longer than the terms allow for.
+fn distance(uplink: &Uplink) -> Span {
+    uplink.round_trip.saturating_sub(NEAR) * knob!("DIST", 1) as u64
 }
 
 /// Lasts until something that was sent after its start has been saved.
@@ -77,6 +95,8 @@ impl Round {
 
 pub(crate) struct SendWindow {
     terms: Terms,
+    first_terms: Terms,
+    usual_trip: Span,
     bytes: usize,
     /// The last slot in which a trip was measured, and the least mean trip of a round there.
     slot: Slot,
@@ -89,8 +109,6 @@ pub(crate) struct SendWindow {
     draining_rounds: u32,
     /// It has started small, and has met no queue since.
     is_opening: bool,
-    /// What it was before the line's limit narrowed it, for as long as that limit is below it.
-    uncut_bytes: Option<usize>,
     /// What is usually saved in [`MEMORY`] with no queue, and when the last of it was.
     usual_bytes: usize,
     saved_at: Moment,
@@ -107,6 +125,8 @@ impl SendWindow {
         let last_round = Round { trips: 1, sum_of_trips: FIRST_TRIP, ..Round::new(Moment::START, 0) };
         SendWindow {
             terms,
+            first_terms: terms,
+            usual_trip: Span::MAX,
             bytes: terms.idle_bytes,
             slot: Slot(0),
             base_trip: FIRST_TRIP,
@@ -115,7 +135,6 @@ impl SendWindow {
             last_round,
             draining_rounds: 0,
             is_opening: false,
-            uncut_bytes: None,
             usual_bytes: 0,
             saved_at: Moment::START,
             pause: (Span::ZERO, Moment::START),
@@ -161,7 +180,7 @@ impl SendWindow {
     }
 
     fn line_bytes(&self, uplink: &Uplink) -> usize {
-        uplink.bytes_in(self.terms.line_time).max(LEAST_LINE_BYTES)
+        uplink.bytes_in(self.terms.line_time + distance(uplink) * 3 / 4).max(LEAST_LINE_BYTES)
     }
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
@@ -185,7 +204,7 @@ impl SendWindow {
         if slot < self.slot {
             return;
         }
-        self.follow_limit(uplink);
+        self.terms = self.first_terms.among(uplink.gateways);
         // The wait for a takeover says nothing of the next slot's disks.
         let pause = if slot == self.slot { self.silence(now, trip).min(LONGEST_PAUSE) } else { Span::ZERO };
         if pause >= self.pause.0 || now.since(self.pause.1) > MEMORY {
@@ -225,21 +244,12 @@ impl SendWindow {
         }
     }
 
-    /// A real limit loosens by degrees. One that vanishes was a mistake, and long trips would take many slots to undo it.
-    fn follow_limit(&mut self, uplink: &Uplink) {
-        let uncut_bytes = self.uncut_bytes.take().unwrap_or(self.bytes);
-        if uplink.limit_bytes_per_s.is_some() {
-            self.uncut_bytes = Some(uncut_bytes).filter(|bytes| *bytes > self.line_bytes(uplink));
-        } else if uncut_bytes > self.bytes {
-            (self.bytes, self.round.first_bytes) = (uncut_bytes, uncut_bytes);
-        }
-    }
-
     /// What would be saved in the longest trip, at this round's pace. It needs no round to end, since behind a long queue none
     /// does. No round spans a handoff, so the wait for a takeover does not count, and one pause leaves a quarter at least.
     fn ceiling(&self, now: Moment, trip: Span, uplink: &Uplink) -> usize {
         let bytes = self.round.first_bytes.min(self.line_bytes(uplink));
-        scale(bytes, self.terms.longest_trip, trip.min(now.since(self.round.began_at))).max(bytes / 4).max(LEAST_BYTES)
+        let longest_trip = if self.terms.longest_trip == Span::MAX { Span::MAX } else { knob!("LONG", 800) as u64 * tidewater_time::MS + 2 * distance(uplink) };
+        scale(bytes, longest_trip, trip.min(now.since(self.round.began_at))).max(bytes / 4).max(LEAST_BYTES)
     }
 
     /// Each slot has its own distances. A standing queue would pass for distance, and grow by the tolerance with every
@@ -247,9 +257,14 @@ impl SendWindow {
     fn drain_queue(&mut self) {
         let is_full = self.last_round.most_in_flight > self.bytes / 4 * 3;
         // A much longer trip has waited for a takeover, not in a queue.
-        let queued = self.base_trip + self.terms.tolerance / 2..3 * self.tolerated_trip();
+        if !self.is_base_stale {
+            self.usual_trip = self.usual_trip.min(self.base_trip);
+            self.usual_trip += (self.base_trip - self.usual_trip) / 16;
+        }
+        let base = if knob!("DEEP", 1) == 1 { self.usual_trip.min(self.base_trip) } else { self.base_trip };
+        let queued = base + self.terms.tolerance / 2..if knob!("UPPER", 1) == 1 {3 * self.tolerated_trip()} else {Span::MAX};
         if is_full && queued.contains(&self.trip()) {
-            self.bytes = scale(self.bytes, self.base_trip, self.trip()).max(self.step_bytes());
+            self.bytes = scale(self.bytes, base, self.trip()).max(self.step_bytes());
             self.draining_rounds = 3;
         }
     }
@@ -290,6 +305,7 @@ mod tests {
         step_bytes: 16 << 10,
         idle_bytes: 256 << 10,
         max_bytes: 8 << 20,
+        all_idle_bytes: None,
     };
 
     /// Holders that keep their windows full, and share a line.

@@ -119,15 +119,14 @@ impl Link {
 
     pub fn is_backed_up(&self, now: Micros) -> bool {
         let since = self.current().and_then(|stream| stream.sender.window.since());
-        let patience = self.path.calm_timeout(Class::Urgent) + MAX_ACKNOWLEDGEMENT_DELAY + STREAMING_DELAY;
+        let patience = self.path.patience(Class::Urgent) + MAX_ACKNOWLEDGEMENT_DELAY + STREAMING_DELAY;
         self.is_held_up || self.way == Way::Down || since.is_some_and(|since| now > since + patience)
     }
 
     /// Whether the peer has acknowledged nothing for far longer than loss or a queue explains.
     pub fn is_unanswered(&self, now: Micros) -> bool {
         let since = self.current().and_then(|stream| stream.sender.window.since());
-        // The calm timeout takes half a minute to follow a link that has become longer.
-        let patience = (2 * self.path.calm_timeout(Class::Urgent) + SUSPECT_AFTER).max(2 * self.path.round_trip);
+        let patience = 2 * self.path.patience(Class::Urgent) + SUSPECT_AFTER;
         self.way == Way::Down || since.is_some_and(|since| now > since + patience)
     }
 

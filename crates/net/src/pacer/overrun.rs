@@ -28,7 +28,7 @@ impl Overrun {
         let counts = common.missing_share() >= MISSING_SHARE
             && common.missing_bytes >= LEAST_MISSING_BYTES
             && period.samples.len() >= 2 * MAX_LIARS
-            && period.queues.values().filter(|queue| **queue >= TRACE_OF_QUEUE).count() > MAX_LIARS;
+            && period.delays.values().filter(|delays| delays.queueing >= TRACE_OF_QUEUE).count() > MAX_LIARS;
         if counts {
             let weight = 1.0 / f64::from(1 + self.periods.count_ones().min(3));
             self.arriving_bytes_per_s += weight * (arriving_bytes_per_s - self.arriving_bytes_per_s);
