@@ -123,6 +123,7 @@ impl Links {
     }
 
     /// The distance to the peers, in microseconds: two thirds of the links have had a round trip as short as this lately.
+    /// It follows links that have got longer after two seconds, and so it does a queue that never drains in that time.
     pub fn usual_round_trip(&self) -> Option<u64> {
         self.mesh.usual_round_trip
     }
@@ -132,8 +133,4 @@ impl Links {
         self.mesh.is_unheard
     }
 
-    /// The distance for the last two seconds. It soon shows links that have become longer, and also any queue that lasts.
-    pub fn present_round_trip(&self) -> Option<u64> {
-        self.mesh.present_round_trip
-    }
 }

@@ -30,6 +30,8 @@ const LASTING: Micros = 120 * MS;
 const CHOKED_FOR: Micros = SECOND;
 /// How much longer a link may get after it was found to be longer. Growth without end is a queue that the cut was too small for.
 const MOST_GROWTH: Micros = 100 * MS;
+/// A path has got longer once every round trip of this time has exceeded the least by [`QUEUEING`].
+const LONGER_AFTER: Micros = 2 * SECOND;
 const LEAST_REORDERING: Micros = 3 * MS;
 /// A link whose redundancy was cut to nothing has all of it again after this long without a queue.
 const SHARE_RECOVERY: Micros = SECOND;
@@ -41,13 +43,13 @@ const QUIET_DATAGRAMS: f32 = 10.0;
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
 
-/// The lowest value of about so many seconds, and when it was seen.
+/// The lowest value of about half a minute, and when it was seen.
 #[derive(Default)]
-struct Least<const SECONDS: u64 = 30>(Option<(Micros, Micros)>);
+struct Least(Option<(Micros, Micros)>);
 
-impl<const SECONDS: u64> Least<SECONDS> {
+impl Least {
     fn add(&mut self, now: Micros, value: Micros) {
-        if self.0.is_none_or(|(least, at)| value <= least || now > at + SECONDS * SECOND) {
+        if self.0.is_none_or(|(least, at)| value <= least || now > at + 30 * SECOND) {
             self.0 = Some((value, now));
         }
     }
@@ -63,7 +65,8 @@ pub struct Path {
     pub round_trip: Micros,
     deviation: Micros,
     least: Least,
-    present: Least<2>,
+    /// Since when every round trip has been much longer than that.
+    longer_since: Option<Micros>,
     /// The least smoothed round trip, once that rests on enough samples. Jitter keeps it above `least`.
     calm: Least,
     samples: u8,
@@ -101,7 +104,7 @@ impl Path {
             round_trip: 30 * MS,
             deviation: 5 * MS,
             least: Least::default(),
-            present: Least::default(),
+            longer_since: None,
             calm: Least::default(),
             samples: 0,
             own: Tally::default(),
@@ -135,8 +138,12 @@ impl Path {
         self.deviation = (3 * self.deviation + self.round_trip.abs_diff(sample)) / 4;
         self.round_trip = (7 * self.round_trip + sample) / 8;
         self.samples = self.samples.saturating_add(1);
+        let is_longer = self.least.get().is_some_and(|least| sample > least + QUEUEING);
+        self.longer_since = is_longer.then(|| self.longer_since.unwrap_or(now));
+        if self.longer_since.take_if(|since| now >= *since + LONGER_AFTER).is_some() {
+            (self.least, self.calm) = Default::default();
+        }
         self.least.add(now, sample);
-        self.present.add(now, sample);
         if self.samples >= 8 {
             self.calm.add(now, self.round_trip);
         }
@@ -197,21 +204,13 @@ impl Path {
         self.least.get()
     }
 
-    pub fn present_round_trip(&self) -> Option<Micros> {
-        self.present.get()
-    }
-
     /// How many of the redundant datagrams that the loss calls for are sent.
     pub fn thin(&self, wanted: usize, is_small: bool) -> usize {
         (wanted as f32 * self.redundancy_share.max(if is_small { LEAST_WHOLE_SHARE } else { 0.0 })).round() as usize
     }
 
     fn jitter(&self) -> Micros {
-        let (Some(calm), Some(least), Some(present)) = (self.calm.get(), self.least.get(), self.present.get()) else {
-            return 0;
-        };
-        // After a link has got longer, `calm` can follow before `least` does. The difference is then no jitter.
-        2 * calm.saturating_sub(least).min(self.round_trip.saturating_sub(present) + QUEUEING)
+        self.calm.get().zip(self.least.get()).map_or(0, |(calm, least)| 2 * calm.saturating_sub(least))
     }
 
     /// How long after a block was sent a report that lacks it means loss rather than reordering.

@@ -107,7 +107,6 @@ fn estimate_network(shared: &Shared) -> NetEstimate {
         bytes_per_s: network.line_bytes_per_s(),
         limit_bytes_per_s: network.limit_bytes_per_s(),
         round_trip: links.usual_round_trip().map(Span::from_micros),
-        present_round_trip: links.present_round_trip().map(Span::from_micros),
         shortest_tick: Span::from_micros(links.shortest_tick()),
         loss: Loss { datagrams, run },
         unrelayed_bytes: 0,

@@ -19,8 +19,8 @@ const HUB_MARGIN: Span = Span::from_ms(2);
 const CALM_MARGIN: Span = Span::from_ms(25);
 /// Within this round trip, a further leg costs less than the messages that would save it.
 const NEARBY: Span = Span::from_ms(3);
-/// The fixed timers allow for round trips up to this.
-const FAR: Span = Span::from_ms(600);
+/// The fixed timers allow for round trips up to this. A clean handoff takes two of them, and is given 725 ms.
+const FAR: Span = Span::from_ms(250);
 /// In a set up to this size, the gateways' batches and their copies are few.
 pub(crate) const FEW_GATEWAYS: usize = 16;
 /// In a larger one than this, they are most of what those on duty get, even with no loss.
@@ -30,7 +30,6 @@ const MANY_GATEWAYS: usize = 48;
 pub struct Distance {
     /// See [`crate::NetEstimate`].
     pub round_trip: Span,
-    pub present_round_trip: Span,
     pub shortest_tick: Span,
     /// How long its transactions have lately taken from forwarded to saved.
     pub(crate) wait: Span,
@@ -41,8 +40,8 @@ pub struct Distance {
 impl Default for Distance {
     /// Between cities.
     fn default() -> Distance {
-        let (present_round_trip, shortest_tick, wait, loss, gateways) = Default::default();
-        Distance { round_trip: Span::from_ms(12), present_round_trip, shortest_tick, wait, loss, gateways }
+        let (shortest_tick, wait, loss, gateways) = Default::default();
+        Distance { round_trip: Span::from_ms(12), shortest_tick, wait, loss, gateways }
     }
 }
 
@@ -102,7 +101,7 @@ impl Distance {
 
     /// How much longer each round trip takes than the fixed timers allow for.
     pub fn excess(self) -> Span {
-        self.round_trip.max(self.present_round_trip).saturating_sub(FAR)
+        self.round_trip.saturating_sub(FAR)
     }
 
     /// Whether the leader had better inline all batches and collect all receipts.
@@ -125,9 +124,9 @@ mod tests {
     }
 
     #[test]
-    fn the_timers_allow_for_a_long_round_trip_before_it_counts_as_distance() {
-        let excess = |ms| Distance { present_round_trip: Span::from_ms(ms), ..Distance::default() }.excess().ms();
-        assert_eq!([600, 2_000].map(excess), [0, 1_400]);
+    fn the_timers_grow_with_a_long_round_trip() {
+        let excess = |ms| Distance { round_trip: Span::from_ms(ms), ..Distance::default() }.excess().ms();
+        assert_eq!([250, 370, 2_000].map(excess), [0, 120, 1_750]);
     }
 
     #[test]

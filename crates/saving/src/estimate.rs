@@ -13,8 +13,6 @@ pub struct NetEstimate {
     pub limit_bytes_per_s: Option<u64>,
     /// The least round trip on a typical link to another gateway. With `None`, the last one stands.
     pub round_trip: Option<Span>,
-    /// The same for just the last moments, with any queue that has lasted through them.
-    pub present_round_trip: Option<Span>,
     /// The uplink, or the processors under a fast log, bear no more than one send to each peer in this time.
     pub shortest_tick: Span,
     pub loss: Loss,
@@ -61,8 +59,7 @@ impl Context {
         (uplink.unrelayed_bytes, distance.shortest_tick, *loss) = (net.unrelayed_bytes, net.shortest_tick, net.loss);
         uplink.is_unheard = net.is_unheard;
         distance.round_trip = net.round_trip.unwrap_or(distance.round_trip);
-        distance.present_round_trip = net.present_round_trip.unwrap_or(distance.present_round_trip);
-        (uplink.round_trip, uplink.gateways) = (distance.round_trip.max(distance.present_round_trip), gateways);
+        (uplink.round_trip, uplink.gateways) = (distance.round_trip, gateways);
         (distance.loss, distance.gateways) = (net.loss, gateways);
     }
 }

@@ -191,7 +191,8 @@ impl SendWindow {
     /// The same, if the oldest in flight has `waited` longer than that.
     pub fn bytes_while(&self, waited: Span, silence: Span, uplink: &Uplink) -> usize {
         let usual = self.trip() + SILENCE_MARGIN;
-        let bytes = scale(self.bytes, usual, waited.max(usual)).max(self.step_bytes());
+        let open_bytes = self.bytes.min(self.line_bytes(uplink));
+        let bytes = scale(open_bytes, usual, waited.max(usual)).max(self.step_for(open_bytes));
         let pauses = PAUSES_IN_FLIGHT * silence.max(self.pause.0);
         let paced_bytes = scale(self.usual_bytes, pauses, MEMORY).min(self.terms.max_bytes);
         let keeps_pace = silence <= LONGEST_PAUSE && !uplink.is_in_doubt;
@@ -235,8 +236,6 @@ impl SendWindow {
                 Some(left) => self.draining_rounds = left,
                 None => self.adjust(),
             }
-            // So that it opens gradually when the line's limit goes.
-            self.bytes = self.bytes.min(self.line_bytes(uplink));
         }
         self.bytes = self.bytes.min(ceiling);
         if ends_round {
@@ -247,9 +246,10 @@ impl SendWindow {
     /// What would be saved in the longest trip, at this round's pace. It needs no round to end, since behind a long queue none
     /// does. No round spans a handoff, so the wait for a takeover does not count, and one pause leaves a quarter at least.
     fn ceiling(&self, now: Moment, trip: Span, uplink: &Uplink) -> usize {
-        let bytes = self.round.first_bytes.min(self.line_bytes(uplink));
         let longest_trip = if self.terms.longest_trip == Span::MAX { Span::MAX } else { knob!("LONG", 800) as u64 * tidewater_time::MS + 2 * distance(uplink) };
-        scale(bytes, longest_trip, trip.min(now.since(self.round.began_at))).max(bytes / 4).max(LEAST_BYTES)
+        let waited = trip.min(now.since(self.round.began_at));
+        let bytes = self.round.first_bytes.min(if waited > longest_trip { self.line_bytes(uplink) } else { usize::MAX });
+        scale(bytes, longest_trip, waited).max(bytes / 4).max(LEAST_BYTES)
     }
 
     /// Each slot has its own distances. A standing queue would pass for distance, and grow by the tolerance with every
@@ -264,19 +264,19 @@ impl SendWindow {
         let base = if knob!("DEEP", 1) == 1 { self.usual_trip.min(self.base_trip) } else { self.base_trip };
         let queued = base + self.terms.tolerance / 2..if knob!("UPPER", 1) == 1 {3 * self.tolerated_trip()} else {Span::MAX};
         if is_full && queued.contains(&self.trip()) {
-            self.bytes = scale(self.bytes, base, self.trip()).max(self.step_bytes());
+            self.bytes = scale(self.bytes, base, self.trip()).max(self.step_for(self.bytes));
             self.draining_rounds = 3;
         }
     }
 
     /// A window that a line has made narrower than a step opens by half in a round, at most.
-    fn step_bytes(&self) -> usize {
-        if self.bytes < self.terms.step_bytes { self.bytes / 2 } else { self.terms.step_bytes }
+    fn step_for(&self, bytes: usize) -> usize {
+        if bytes < self.terms.step_bytes { bytes / 2 } else { self.terms.step_bytes }
     }
 
     fn adjust(&mut self) {
         let Terms { idle_bytes, max_bytes, .. } = self.terms;
-        let (in_flight, step_bytes) = (self.last_round.most_in_flight, self.step_bytes());
+        let (in_flight, step_bytes) = (self.last_round.most_in_flight, self.step_for(self.bytes));
         let fitting = scale(in_flight, self.tolerated_trip(), self.trip()) + step_bytes;
         let queue = self.trip() - self.base_trip;
         self.is_opening &= queue * OPENING_FACTOR < self.terms.tolerance && self.bytes < idle_bytes;

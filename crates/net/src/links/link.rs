@@ -100,10 +100,6 @@ impl Link {
         self.current().and(self.path.least_round_trip().or(self.first_round_trip))
     }
 
-    pub fn present_round_trip(&self) -> Option<Micros> {
-        self.current().and(self.path.present_round_trip())
-    }
-
     /// Whether it was throttled in either direction since the last call, and how many messages it was given.
     pub fn take_load(&mut self) -> (bool, usize) {
         let was_throttled = self.streams.iter().any(|stream| stream.was_throttled);

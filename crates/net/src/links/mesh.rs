@@ -38,7 +38,6 @@ pub struct Mesh {
     /// Messages for peers without a link, which the owner sends in blocks.
     pub unlinked: Vec<(Vec<PublicKey>, Effort, Bytes)>,
     pub usual_round_trip: Option<Micros>,
-    pub present_round_trip: Option<Micros>,
     pub shortest_tick: Micros,
     pub is_unheard: bool,
     limited_until: Micros,
@@ -59,7 +58,6 @@ impl Mesh {
             line,
             unlinked,
             usual_round_trip,
-            present_round_trip: None,
             shortest_tick: 0,
             is_unheard: false,
             limited_until: 0,
@@ -152,13 +150,9 @@ impl Mesh {
     }
 
     fn survey(&mut self, now: Micros, shared: &Shared) {
-        let typical = |of: fn(&Link) -> Option<Micros>| {
-            let mut trips: Vec<_> = self.links.iter().filter_map(of).collect();
-            trips.sort_unstable();
-            trips.get(trips.len().saturating_sub(1) * 2 / 3).copied()
-        };
-        self.usual_round_trip = typical(Link::least_round_trip);
-        self.present_round_trip = typical(Link::present_round_trip);
+        let mut trips = Vec::from_iter(self.links.iter().filter_map(Link::least_round_trip));
+        trips.sort_unstable();
+        self.usual_round_trip = trips.get(trips.len().saturating_sub(1) * 2 / 3).copied();
         self.is_unheard = 4 * self.links.iter().filter(|link| link.is_unanswered(now)).count() > 3 * self.links.len();
 
         // A few throttled peers slow down no others.

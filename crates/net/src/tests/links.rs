@@ -262,7 +262,7 @@ fn the_usual_round_trip_is_the_distance_whatever_the_queues() {
 }
 
 #[test]
-fn the_present_round_trip_soon_follows_a_delay_of_a_second_and_its_end() {
+fn the_round_trip_soon_follows_a_delay_of_a_second_and_its_end() {
     let mut world = linked(4);
     for (delay, seconds) in [(SECOND, 6), (ONE_WAY, 3)] {
         world.delay = delay;
@@ -270,8 +270,8 @@ fn the_present_round_trip_soon_follows_a_delay_of_a_second_and_its_end() {
             world.post_stamped(node, &[1, 2, 3].map(|step| (node + step) % 4), Effort::Once, 100);
             world.run(25 * MS);
         }
-        let present = world.nodes[0].mesh.as_ref().unwrap().present_round_trip;
-        assert!(present.is_some_and(|trip| trip.abs_diff(2 * delay) <= delay / 10), "{present:?} at {delay}");
+        let usual = world.nodes[0].mesh.as_ref().unwrap().usual_round_trip;
+        assert!(usual.is_some_and(|trip| trip.abs_diff(2 * delay) <= delay / 10), "{usual:?} at {delay}");
     }
 }
 

@@ -64,8 +64,7 @@ const ENOUGH_GATEWAYS: usize = 16;
 const TOO_BUSY: Span = Span::from_ms(300);
 
 fn for_distance(ctx: &Context) -> Span {
-    let distance = ctx.saving.distance;
-    2 * distance.round_trip.max(distance.present_round_trip).saturating_sub(NEAR)
+    2 * ctx.saving.distance.round_trip.saturating_sub(NEAR)
 }
 
 /// Whether the log ends a whole slot or more behind the clock.
