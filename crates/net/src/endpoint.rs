@@ -285,6 +285,10 @@ impl Endpoint {
         self.by_key(key).is_some_and(|slot| slot.lock().peer.is_backed_up(now, class))
     }
 
+    pub fn has_sent_since(&self, key: &PublicKey, time: Micros) -> bool {
+        self.by_key(key).is_some_and(|slot| slot.lock().peer.long_shard_at() > time)
+    }
+
     pub fn is_arriving(&self, now: Micros, key: &PublicKey) -> bool {
         self.by_key(key).is_some_and(|slot| slot.lock().peer.is_arriving(now))
     }

@@ -32,12 +32,14 @@ pub struct Inbound {
     assemblies: BTreeMap<u32, (Assembly, Micros)>,
     account: Account,
     sweep_at: Micros,
+    /// When a shard of a long message last came.
+    pub long_shard_at: Micros,
 }
 
 impl Inbound {
     pub fn new(pool: &Pool) -> Self {
         let account = Account::new(MAX_ASSEMBLY_BYTES, pool);
-        Self { base: 0, needs: VecDeque::new(), assemblies: BTreeMap::new(), account, sweep_at: NEVER }
+        Self { base: 0, needs: VecDeque::new(), assemblies: BTreeMap::new(), account, sweep_at: NEVER, long_shard_at: 0 }
     }
 
     /// Takes a shard, and returns the message that it completes. A sender with memory `reserved` does not depend on the
@@ -80,6 +82,9 @@ impl Inbound {
         };
         let (assembly, touched) = entry.get_mut();
         *touched = now;
+        if shape.message_bytes > LONG_BYTES {
+            self.long_shard_at = now;
+        }
         let need = assembly.add(shard, &mut self.account, reserved);
         if !assembly.is_complete() {
             return (need as u8, None);

@@ -131,6 +131,11 @@ impl Network {
         self.driver.endpoint.is_arriving(self.driver.now(), key)
     }
 
+    /// Whether any part of such a message has come after `time` on the runtime's clock, even if it is whole by now.
+    pub fn has_sent_since(&self, key: &PublicKey, time: u64) -> bool {
+        self.driver.endpoint.has_sent_since(key, time)
+    }
+
     /// When this node last heard from any peer, on its runtime's clock. Zero if it never has.
     pub fn heard_at(&self) -> u64 {
         self.driver.endpoint.shared.reach.heard_at()

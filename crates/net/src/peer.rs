@@ -170,6 +170,10 @@ impl Peer {
         !self.queues[class as usize].is_empty() || self.current(now).is_some_and(is_late)
     }
 
+    pub fn long_shard_at(&self) -> Micros {
+        self.sessions.iter().map(|session| session.long_shard_at()).max().unwrap_or(0)
+    }
+
     pub fn is_arriving(&self, now: Micros) -> bool {
         self.sessions.iter().any(|session| session.is_arriving(now))
     }

@@ -206,6 +206,10 @@ impl Session {
         self.inbound[Class::Bulk as usize].is_arriving(now)
     }
 
+    pub fn long_shard_at(&self) -> Micros {
+        self.inbound[Class::Bulk as usize].long_shard_at
+    }
+
     /// Whether the budget holds up a block of this class.
     pub fn is_waiting(&self, class: Class) -> bool {
         self.transmissions.is_waiting(class)

@@ -11,7 +11,7 @@ use std::{
 use anyhow::Result;
 use tidewater_net::{Entropy, UsualLoss};
 use tidewater_protocol::{
-    Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, NetEstimate, Node, Now, Output, Span, Status,
+    Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Moment, NetEstimate, Node, Now, Output, Span, Status,
 };
 use tidewater_rules::{
     Certificate, Errand, GatewayId, Generations, MAX_FRAGMENT_BYTES, Notes, Record, Recovered, Slot,
@@ -125,13 +125,15 @@ impl Driver {
         let notes = recovered.notes.clone();
         let machine = builder.build(&shared, recovered);
         let bounds = Bounds { bytes: MAX_UNPUBLISHED_BYTES, sender_bytes: MAX_UNPUBLISHED_BYTES };
-        let relay = shared.relay.clone();
+        let (relay, overflows) = (shared.relay.clone(), shared.metrics.overflows_of("relay"));
         let publisher = WorkerQueue::new(
             shared.runtime,
             Spec { name: "publish", threads: 1, bounds, batch_bytes: 0, priority: Priority::Lengthy },
             move |jobs| {
                 // Followers fetch what a full relay has missed.
-                _ = relay.offer(jobs.into_iter().map(|(_, job)| job).collect(), MAX_FRAGMENT_BYTES);
+                if !relay.offer(jobs.into_iter().map(|(_, job)| job).collect(), MAX_FRAGMENT_BYTES) {
+                    overflows.inc();
+                }
             },
         );
         let coder = Coder::new(&shared);
@@ -210,18 +212,21 @@ impl Driver {
         let (network, mut links, mut others) = (self.shared.network(), self.shared.links(), Vec::new());
         network.send_all(outputs.into_iter().filter_map(|output| match output {
             Output::Send { mut to, delivery, message } if delivery != Delivery::Coded => {
-                let is_repeat = delivery == Delivery::Repeat;
+                let (is_repeat, wanted) = (delivery == Delivery::Repeat, to.len());
                 if matches!(message, Message::Fetch { .. }) {
                     let now = self.shared.clocks.now().at;
+                    let has_begun = |asked: &_, at: Moment| network.has_sent_since(asked, at.micros());
                     to.retain(|_| !self.outlets.audience.ledger_needs_the_line());
-                    to.retain(|peer| self.fetching.admits(now, *peer, is_repeat, |asked| network.is_arriving(asked)));
+                    to.retain(|peer| self.fetching.admits(now, *peer, is_repeat, has_begun));
                 } else if is_repeat {
                     to.retain(|peer| !links.is_backed_up(peer));
                 }
+                let bytes = wire::encode(&message);
+                self.shared.metrics.repairs.count(&message, is_repeat, to.len() * bytes.len(), wanted - to.len());
                 let Some(effort) = wire::effort(delivery, &message).filter(|_| self.shared.gateway) else {
-                    return Some((to, wire::class(delivery), wire::encode(&message)));
+                    return Some((to, wire::class(delivery), bytes));
                 };
-                links.send(&to, effort, wire::encode(&message));
+                links.send(&to, effort, bytes);
                 None
             }
             other => {

@@ -116,7 +116,7 @@ impl Inbound {
             transactions: lane("transactions", Lengthy, checking, 96 * MIB, 32 * MIB, 64 << 10),
             // One thread each, since these are cheapest for the protocol in the order in which they came.
             log: lane("log", Lengthy, 1, 32 * MIB, 8 * MIB, 256 << 10),
-            shards: lane("shards", yielding, 1, 32 * MIB, 16 * MIB, 256 << 10),
+            shards: lane("shards", Lengthy, 1, 32 * MIB, 16 * MIB, 256 << 10),
             proofs: lane("proofs", Brief, 1, 4 * MIB, 64 << 10, 16 << 10),
             strangers_proofs: Mutex::new(Bucket::new(PROOF_BYTES_PER_S, PROOF_BYTES_PER_S / 2)),
             strangers: WorkerQueue::paced(shared.runtime, strangers, STRANGERS_MESSAGES_PER_S, move |batch| {

@@ -3,6 +3,7 @@
 mod attendance;
 mod money;
 mod programs;
+mod repairs;
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -19,6 +20,7 @@ use tidewater_rules::Member;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
+use self::repairs::Repairs;
 use crate::{Role, connectivity::Trouble, logging, shared::Shared};
 
 const WELL_NAMED: &str = "metrics have valid and distinct names";
@@ -96,6 +98,7 @@ pub struct Metrics {
     lost_turns: IntCounterVec,
     takeovers: IntCounter,
     skipped_slots: IntCounter,
+    pub repairs: Repairs,
     pub offences: IntCounter,
     pub served_bytes: IntCounter,
     pub fetched_bytes: IntCounter,
@@ -132,6 +135,7 @@ impl Metrics {
             lost_turns: counters("lost_turns_total", "Turns that this gateway did not lead to their end", "reason"),
             takeovers: counter("takeovers_total", "Slots that began without a clean handoff"),
             skipped_slots: counter("skipped_slots_total", "Slots that stayed empty"),
+            repairs: Repairs::new(&registry),
             offences: counter("offences_total", "Proofs of lying that the node has come to hold"),
             served_bytes: counter("served_bytes_total", "Bytes of the log read from disk for peers"),
             fetched_bytes: counter(
@@ -159,7 +163,11 @@ impl Metrics {
     }
 
     pub fn overflowed_by(&self, queue: &str, items: usize) {
-        self.overflowed.with_label_values(&[queue]).inc_by(items as u64);
+        self.overflows_of(queue).inc_by(items as u64);
+    }
+
+    pub fn overflows_of(&self, queue: &str) -> IntCounter {
+        self.overflowed.with_label_values(&[queue])
     }
 
     pub fn turned(&self, took: Duration) {

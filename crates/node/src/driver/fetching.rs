@@ -1,9 +1,8 @@
-//! Holds back a repeated request for the log while the answer to an earlier one still arrives.
+//! Holds back a repeated request for the log while the answer to an earlier one is arriving, or waits to be checked.
 //!
-//! The protocol repeats a request within a second, and on a slow line a page takes longer. Further pages would only crowd it out.
-//! But a peer may trickle on purpose, so an answer has an allowance of time. That doubles when it runs out, and follows the time
-//! that the last answer took. On a line that has proved slow, an answer that breaks off keeps its allowance. The next might
-//! fare no better, and the ledger's pages need the line.
+//! The protocol repeats a request within a second. On a slow line a page takes longer, and so it does at a node that is short of
+//! processor time. Further pages would only add to either. But a peer may trickle or break off on purpose, so an answer has an
+//! allowance of time. That doubles when it runs out, and follows the time that the last answer took.
 
 use std::collections::VecDeque;
 
@@ -14,13 +13,11 @@ const LEAST_ALLOWANCE: Span = Span::from_ms(500);
 const MAX_ALLOWANCE: Span = Span::from_ms(64_000);
 /// An answer has this share of its allowance, and at most the least one, to begin arriving. On a fast line it has none.
 const TO_BEGIN_ONE_IN: u64 = 4;
-/// An allowance of this length shows a slow line.
-const SLOW: Span = Span::from_ms(4_000);
 const REMEMBERED: usize = 8;
 
 pub struct Fetching {
-    /// The requests that have no answer, oldest first, and whether one has been seen to arrive.
-    asked: VecDeque<(PublicKey, Moment, bool)>,
+    /// The requests that have no answer, oldest first.
+    asked: VecDeque<(PublicKey, Moment)>,
     allowance: Span,
 }
 
@@ -29,21 +26,18 @@ impl Fetching {
         Fetching { asked: VecDeque::new(), allowance: LEAST_ALLOWANCE }
     }
 
-    /// Whether a request may leave. If so, it counts as sent.
+    /// Whether a request may leave. If so, it counts as sent. `has_begun` says whether a peer has sent any of a page since a moment.
     pub fn admits(
         &mut self,
         now: Moment,
         to: PublicKey,
         is_repeat: bool,
-        is_arriving: impl Fn(&PublicKey) -> bool,
+        has_begun: impl Fn(&PublicKey, Moment) -> bool,
     ) -> bool {
         if is_repeat {
             let to_begin = ((self.allowance - LEAST_ALLOWANCE) / TO_BEGIN_ONE_IN).min(LEAST_ALLOWANCE);
-            self.asked.retain_mut(|(peer, at, has_begun)| {
-                *has_begun = is_arriving(peer) || *has_begun && self.allowance >= SLOW;
-                *has_begun || now.since(*at) < to_begin
-            });
-            if self.asked.iter().any(|(_, at, _)| now.since(*at) < self.allowance) {
+            self.asked.retain(|(peer, at)| now.since(*at) < to_begin || has_begun(peer, *at));
+            if self.asked.iter().any(|(_, at)| now.since(*at) < self.allowance) {
                 return false;
             }
             if self.asked.drain(..).count() > 0 {
@@ -51,14 +45,14 @@ impl Fetching {
             }
         }
         self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
-        self.asked.push_back((to, now, false));
+        self.asked.push_back((to, now));
         true
     }
 
     /// An answer that `is_empty` declines, and says nothing of the line.
     pub fn answered(&mut self, now: Moment, from: &PublicKey, is_empty: bool) {
-        let asked = self.asked.iter().position(|(peer, ..)| peer == from).and_then(|at| self.asked.remove(at));
-        if let Some((_, at, _)) = asked.filter(|_| !is_empty) {
+        let asked = self.asked.iter().position(|(peer, _)| peer == from).and_then(|at| self.asked.remove(at));
+        if let Some((_, at)) = asked.filter(|_| !is_empty) {
             self.allowance = (2 * now.since(at)).clamp(LEAST_ALLOWANCE, MAX_ALLOWANCE);
         }
     }
@@ -70,7 +64,7 @@ mod tests {
 
     /// Asks a new peer every 100 ms, from `from_ms` until `until_ms`. Gives the times of the requests that leave.
     fn ask(fetching: &mut Fetching, from_ms: u64, until_ms: u64, is_arriving: bool) -> Vec<u64> {
-        let leaves = |ms: &u64| fetching.admits(Moment::from_ms(*ms), peer(*ms), *ms > from_ms, |_| is_arriving);
+        let leaves = |ms: &u64| fetching.admits(Moment::from_ms(*ms), peer(*ms), *ms > from_ms, |_, _| is_arriving);
         (from_ms..until_ms).step_by(100).filter(leaves).collect()
     }
 
@@ -90,7 +84,7 @@ mod tests {
     fn an_answer_that_breaks_off_on_a_slow_line_leaves_that_to_the_ledger_for_a_while() {
         let mut fetching = Fetching::new();
         assert_eq!(ask(&mut fetching, 0, 4_500, true), [0, 500, 1_500, 3_500]);
-        let leaves = |ms: &u64| fetching.admits(Moment::from_ms(*ms), peer(*ms), true, |_| false);
+        let leaves = |ms: &u64| fetching.admits(Moment::from_ms(*ms), peer(*ms), true, |_, at| at < Moment::from_ms(4_500));
         assert_eq!((4_500..9_000).step_by(100).find(leaves), Some(7_500));
     }
 

@@ -1,12 +1,13 @@
 //! Fetching fragments that did not arrive, and serving them to others.
 //!
 //! A node is often behind because it is overloaded, and every answer adds to its load. So the search for the end of the
-//! log has one request under way, only the answer to that request prompts the next, and each answer that is late or
-//! brings nothing makes the node wait longer.
+//! log has one request under way, only the answer to that request prompts the next, and what comes twice is
+//! paid from a [`budget`]. A gateway with a duty asks whatever that costs, since votes wait for it.
 //!
 //! A follower catches up by the relay's streams. It fetches only when they bring nothing that it can use: on a branch that has
 //! lost, or among gateways of 0.5.0.
 
+mod budget;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use tidewater_safety::Chain;
 use tidewater_saving::{GAP_WAIT, REORDER_WAIT};
 use tidewater_time::RateLimiter;
 
+use self::budget::Budget;
 use crate::{Delivery, Message, Moment, Output, Span, context::Context};
 use tidewater_saving::BEHIND;
 use tidewater_time::MS;
@@ -47,9 +49,6 @@ const STUCK: Span = Span::from_ms(1_500);
 /// The same for a gap under the rules of 0.5.0. Its nodes neither stream nor lend, so only a fetch can close that.
 const STUCK_AMONG_OLD: Span = Span::from_ms(200);
 const LAST_OLD_RULES: u32 = 6;
-/// The most that a node adds to its waits when answers come late or are not needed.
-const MAX_BACKOFF: Span = Span::from_ms(250);
-const BACKOFF_HALF_LIFE: Span = Span::from_ms(1_000);
 /// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
 const REMEMBERED: usize = 8;
 /// How many bundles above the end of the log have their times kept.
@@ -132,11 +131,12 @@ pub(crate) struct Repair {
     /// An answer did not fit, so the node is looking for where its log parts from the others'.
     seeking_fork: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
-    asked: VecDeque<(PublicKey, Moment)>,
+    asked: VecDeque<PublicKey>,
     /// When the latest of them may be repeated.
     ask_at: Moment,
-    /// What is added to the waits, and when that was set.
-    backoff: (Span, Moment),
+    budget: Budget,
+    /// Where the last page that brought anything has ended.
+    fetched_until: Position,
     /// See [`crate::Input::ReadDelay`].
     pub read_delay: Span,
     /// See [`crate::Input::Assembling`].
@@ -176,10 +176,6 @@ impl Repair {
         self.wants.values().map(|want| want.next_at).chain(self.overdue_at).min().unwrap_or(Moment::NEVER)
     }
 
-    fn backoff(&self, ctx: &Context) -> Span {
-        self.backoff.0 / (1 << (ctx.since(self.backoff.1) / BACKOFF_HALF_LIFE).min(63))
-    }
-
     /// `sources` gives the nodes that may have more of the log.
     pub fn poll(&mut self, ctx: &mut Context, chain: &Chain, sources: impl FnOnce(&Context) -> Vec<PublicKey>) {
         let (held, best) = (chain.held().position(), chain.best().position());
@@ -194,7 +190,8 @@ impl Repair {
             // The relay has shown a follower the way, and a search from further back would fetch only what it holds.
             self.seeking_fork &= ctx.me.is_some();
         }
-        let (backoff, has_duty) = (self.backoff(ctx), has_duty(ctx, chain));
+        let has_duty = has_duty(ctx, chain);
+        let restraint = if has_duty { Span::ZERO } else { self.budget.wait(ctx) };
         let silent_at = chain.progress_at + SILENCES[usize::from(has_duty)];
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
         let relay_wait = RELAY_WAITS[usize::from(has_duty)];
@@ -208,10 +205,10 @@ impl Repair {
         // Only a saved fragment shows that something is missing. A leader can sign others for any slot of its own.
         self.ahead.truncate(self.ahead.partition_point(|(end, _)| *end <= best));
         let passed_at = self.ahead.front().map_or(Moment::NEVER, |(_, at)| *at + relay_wait);
-        let idle_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff);
+        let idle_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(restraint);
         let (overdue_at, catching_up) = match ctx.me {
             Some(_) => (
-                idle_at.min(passed_at.min(idle_at) + backoff) + slack,
+                idle_at.min(passed_at.min(idle_at) + restraint) + slack,
                 self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held),
             ),
             None => (*self.relayed_at.get_or_insert(ctx.now) + patience(ctx, chain) + self.read_delay, false),
@@ -256,11 +253,11 @@ impl Repair {
             let Some(source) = self.guide.take().or_else(|| ctx.pick(sources)) else { continue };
             let delivery = if tip.is_none() && !self.asked.is_empty() { Delivery::Repeat } else { Delivery::Urgent };
             if tip.is_none() {
-                want.next_at += backoff
+                want.next_at += restraint
                     + if ctx.me.is_some() { Span::ZERO } else { ctx.since(self.held.1).min(patience(ctx, chain)) };
                 self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
-                self.asked.push_back((source, ctx.now));
+                self.asked.push_back(source);
             }
             let tip = tip
                 .or_else(|| chain.lowest_gap())
@@ -278,7 +275,7 @@ impl Repair {
         let Some(last) = answer.fragments.last() else {
             // The peer has declined, so nothing is on its way.
             if (ctx.me.is_some() || patience(ctx, chain) < STUCK)
-                && self.asked.pop_back_if(|(asked, _)| *asked == from).is_some()
+                && self.asked.pop_back_if(|asked| *asked == from).is_some()
             {
                 self.ask_at = ctx.now + NEXT_PEER;
                 let lacks = chain.best().position() > chain.held().position() || is_old(ctx, chain);
@@ -312,7 +309,8 @@ impl Repair {
             (true, false) => Some(id.position),
             (true, true) => is_part.then_some(id.position),
         };
-        let is_latest = self.time_answer(ctx, from, news || self.seeking_fork);
+        self.fetched_until = if news { id.position } else { self.fetched_until };
+        let is_latest = self.close_request(ctx, from, if news || self.seeking_fork { 0 } else { answer.size() });
         // A follower asks nobody again at once who cannot show progress, or a liar could lead it round in circles.
         let leads_on = news || (fits && id.position > self.asked_after);
         if ctx.me.is_none() && is_latest {
@@ -349,23 +347,16 @@ impl Repair {
         if news && last.is_some_and(|last| chain.connected(&last.hash).is_some()) {
             // An adopted tail has no certificates, so the log does not grow while the relay carries one.
             (self.relayed_at, self.guide) = (Some(ctx.now), None);
-        } else if !news && !has_duty(ctx, chain) {
-            // The node had fetched it already.
-            self.set_backoff(ctx, self.backoff(ctx) + RETRY / 2);
+        } else if !news && last.is_some_and(|last| last.position <= self.fetched_until) {
+            self.budget.waste(ctx, segment.size());
         }
     }
 
-    fn set_backoff(&mut self, ctx: &Context, backoff: Span) {
-        self.backoff = (backoff.min(MAX_BACKOFF), ctx.now);
-    }
-
-    /// Learns from an answer how long to wait for the next, and says whether it was to the latest request.
-    fn time_answer(&mut self, ctx: &Context, from: PublicKey, useful: bool) -> bool {
-        let Some(at) = self.asked.iter().rposition(|(asked, _)| *asked == from) else { return false };
-        let (took, backoff) = (ctx.since(self.asked[at].1), self.backoff(ctx));
+    /// Notes an answer, and says whether it was to the latest request. What nobody asked for costs the budget nothing.
+    fn close_request(&mut self, ctx: &Context, from: PublicKey, wasted_bytes: usize) -> bool {
+        let Some(at) = self.asked.iter().rposition(|asked| *asked == from) else { return false };
         self.asked.drain(..=at);
-        let least = if useful { backoff * 7 / 8 } else { backoff * 3 / 2 + RETRY / 2 };
-        self.set_backoff(ctx, least.max((took * 3 / 2).saturating_sub(2 * RETRY)));
+        self.budget.waste(ctx, wasted_bytes);
         self.asked.is_empty()
     }
 

@@ -290,7 +290,8 @@ fn a_slow_follower_is_sent_little_twice() {
 fn a_peer_that_cannot_help_says_so_and_a_gateway_asks_the_next_soon() {
     let (mut peer, mut asker, from) = (Follower::new(100), Follower::off_duty(1), key(100).public());
     asker.chain.certify(&mut asker.ctx, Follower::off_duty(2).chain.held().clone());
-    (asker.ctx.now, asker.repair.backoff) = (Moment::from_ms(2_000), (1_000 * MS, Moment::from_ms(2_000)));
+    asker.ctx.now = Moment::from_ms(2_000);
+    asker.repair.budget.waste(&asker.ctx, 1 << 20);
     asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
     let [(_, Message::Fetch { after, tip })] = asker.sent()[..] else { panic!("one request") };
     peer.repair.serve(&mut peer.ctx, &peer.chain, key(101).public(), after, tip);
