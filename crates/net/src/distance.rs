@@ -232,8 +232,9 @@ impl<R: Copy> Distance<R> {
         self.trial.take_if(|trial| now > trial.lengthening.at + TRIAL_LASTS);
         self.spell.take_if(|_| queueing < QUEUED);
         let growth = self.spell.as_mut().and_then(|spell| spell.unmoved(now, queueing, round_trip));
-        let has_failed =
-            |trial: &mut Trial<R>| trial.has_more_drops(now) || trial.has_built_a_queue(now, delays) && growth.is_some();
+        let has_failed = |trial: &mut Trial<R>| {
+            trial.has_more_drops(now) || trial.has_built_a_queue(now, delays) && growth.is_some()
+        };
         if now >= self.failures.1 + FAILURES_COUNT_FOR {
             self.failures.0 = 0;
         }

@@ -39,7 +39,14 @@ pub struct Inbound {
 impl Inbound {
     pub fn new(pool: &Pool) -> Self {
         let account = Account::new(MAX_ASSEMBLY_BYTES, pool);
-        Self { base: 0, needs: VecDeque::new(), assemblies: BTreeMap::new(), account, sweep_at: NEVER, long_shard_at: 0 }
+        Self {
+            base: 0,
+            needs: VecDeque::new(),
+            assemblies: BTreeMap::new(),
+            account,
+            sweep_at: NEVER,
+            long_shard_at: 0,
+        }
     }
 
     /// Takes a shard, and returns the message that it completes. A sender with memory `reserved` does not depend on the

@@ -132,5 +132,4 @@ impl Links {
     pub fn is_unheard(&self) -> bool {
         self.mesh.is_unheard
     }
-
 }

@@ -11,7 +11,8 @@ use std::{
 use anyhow::Result;
 use tidewater_net::{Entropy, UsualLoss};
 use tidewater_protocol::{
-    Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Moment, NetEstimate, Node, Now, Output, Span, Status,
+    Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Moment, NetEstimate, Node, Now, Output, Span,
+    Status,
 };
 use tidewater_rules::{
     Certificate, Errand, GatewayId, Generations, MAX_FRAGMENT_BYTES, Notes, Record, Recovered, Slot,

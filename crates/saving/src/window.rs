@@ -3,18 +3,19 @@
 //! A window should close only if that shortens the trip, and delay alone does not tell: busy processors and loss lengthen
 //! trips by a tenth of a second, whatever is in flight. So these limits apply.
 //!
-//! - Once its holder's line has run full, the window is at most what that line carries in a set time.
+//! - Once its holder's line has run full, the window is at most what that line carries in a set time and most of a round trip.
 //! - Beyond that it only bounds the queue, as in FAST TCP, with a tolerance above the noise. The quickest round of a slot is
 //!   taken for distance. Past the tolerance the window moves halfway to what would have crossed in the tolerated time, plus
 //!   a step. So it settles where its holder has one step in the queue beyond the tolerance, and holders that share a queue
 //!   get equal rates. Within the tolerance it grows by an eighth and a step at most, so it overshoots little.
 //! - A queue that takes much of a slot to cross leaves too few rounds to tell it from distance. So whatever the cause of the
-//!   delay, the window is at most what is saved in a set time.
+//!   delay, the window is at most what is saved in a set time and two round trips.
+//! - A leader that falls behind gets the windows of all gateways, and so does its successor. So a large set shares one allowance
+//!   for windows that are not used, and for their steps.
 //! - A queue drains steadily. Saving that stops and then comes in a lump waits for disks or hosts, and sending less does not
 //!   shorten that. So the holder keeps its usual pace through such pauses.
 
 use tidewater_rules::Slot;
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<usize> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())) }} }
 
 use crate::uplink::Uplink;
 use tidewater_time::{Moment, MovingAverage, Span};
@@ -55,21 +56,20 @@ pub(crate) struct Terms {
     /// A window that is not used grows up to this, so that a surge finds room.
     pub idle_bytes: usize,
     pub max_bytes: usize,
-    /// If every gateway holds such a window, the most that their idle windows come to. A large set has smaller steps too.
-    pub all_idle_bytes: Option<usize>,
+    /// The most that the idle windows of all gateways come to. A large set has smaller steps too.
+    pub all_idle_bytes: usize,
 }
 
 impl Terms {
     fn among(self, gateways: usize) -> Terms {
-        let share = self.all_idle_bytes.map_or(usize::MAX, |all| all * knob!("ALL", 100) / 100 / gateways.max(1));
-        let idle_bytes = self.idle_bytes.min(share);
-        Terms { idle_bytes, step_bytes: if knob!("STEP", 1) == 1 {self.step_bytes * idle_bytes / self.idle_bytes} else {self.step_bytes}, ..self }
+        let idle_bytes = self.idle_bytes.min(self.all_idle_bytes / gateways.max(1));
+        Terms { idle_bytes, step_bytes: self.step_bytes * idle_bytes / self.idle_bytes, ..self }
     }
 }
 
 /// By how much the round trip is longer than the terms allow for.
 fn distance(uplink: &Uplink) -> Span {
-    uplink.round_trip.saturating_sub(NEAR) * knob!("DIST", 1) as u64
+    uplink.round_trip.saturating_sub(NEAR)
 }
 
 /// Lasts until something that was sent after its start has been saved.
@@ -94,9 +94,9 @@ impl Round {
 }
 
 pub(crate) struct SendWindow {
+    /// As they were given, and as they apply to the present set.
+    given_terms: Terms,
     terms: Terms,
-    first_terms: Terms,
-    usual_trip: Span,
     bytes: usize,
     /// The last slot in which a trip was measured, and the least mean trip of a round there.
     slot: Slot,
@@ -125,8 +125,7 @@ impl SendWindow {
         let last_round = Round { trips: 1, sum_of_trips: FIRST_TRIP, ..Round::new(Moment::START, 0) };
         SendWindow {
             terms,
-            first_terms: terms,
-            usual_trip: Span::MAX,
+            given_terms: terms,
             bytes: terms.idle_bytes,
             slot: Slot(0),
             base_trip: FIRST_TRIP,
@@ -205,7 +204,7 @@ impl SendWindow {
         if slot < self.slot {
             return;
         }
-        self.terms = self.first_terms.among(uplink.gateways);
+        self.terms = self.given_terms.among(uplink.gateways);
         // The wait for a takeover says nothing of the next slot's disks.
         let pause = if slot == self.slot { self.silence(now, trip).min(LONGEST_PAUSE) } else { Span::ZERO };
         if pause >= self.pause.0 || now.since(self.pause.1) > MEMORY {
@@ -246,9 +245,12 @@ impl SendWindow {
     /// What would be saved in the longest trip, at this round's pace. It needs no round to end, since behind a long queue none
     /// does. No round spans a handoff, so the wait for a takeover does not count, and one pause leaves a quarter at least.
     fn ceiling(&self, now: Moment, trip: Span, uplink: &Uplink) -> usize {
-        let longest_trip = if self.terms.longest_trip == Span::MAX { Span::MAX } else { knob!("LONG", 800) as u64 * tidewater_time::MS + 2 * distance(uplink) };
+        let longest_trip =
+            Span::from_micros(self.terms.longest_trip.micros().saturating_add(2 * distance(uplink).micros()));
         let waited = trip.min(now.since(self.round.began_at));
-        let bytes = self.round.first_bytes.min(if waited > longest_trip { self.line_bytes(uplink) } else { usize::MAX });
+        // The line's limit may be a mistake, so it leaves its mark on the window only if trips are too long even so.
+        let bytes =
+            self.round.first_bytes.min(if waited > longest_trip { self.line_bytes(uplink) } else { usize::MAX });
         scale(bytes, longest_trip, waited).max(bytes / 4).max(LEAST_BYTES)
     }
 
@@ -257,14 +259,9 @@ impl SendWindow {
     fn drain_queue(&mut self) {
         let is_full = self.last_round.most_in_flight > self.bytes / 4 * 3;
         // A much longer trip has waited for a takeover, not in a queue.
-        if !self.is_base_stale {
-            self.usual_trip = self.usual_trip.min(self.base_trip);
-            self.usual_trip += (self.base_trip - self.usual_trip) / 16;
-        }
-        let base = if knob!("DEEP", 1) == 1 { self.usual_trip.min(self.base_trip) } else { self.base_trip };
-        let queued = base + self.terms.tolerance / 2..if knob!("UPPER", 1) == 1 {3 * self.tolerated_trip()} else {Span::MAX};
+        let queued = self.base_trip + self.terms.tolerance / 2..3 * self.tolerated_trip();
         if is_full && queued.contains(&self.trip()) {
-            self.bytes = scale(self.bytes, base, self.trip()).max(self.step_for(self.bytes));
+            self.bytes = scale(self.bytes, self.base_trip, self.trip()).max(self.step_for(self.bytes));
             self.draining_rounds = 3;
         }
     }
@@ -305,7 +302,7 @@ mod tests {
         step_bytes: 16 << 10,
         idle_bytes: 256 << 10,
         max_bytes: 8 << 20,
-        all_idle_bytes: None,
+        all_idle_bytes: 4 << 20,
     };
 
     /// Holders that keep their windows full, and share a line.
@@ -432,9 +429,46 @@ mod tests {
                 uplink.limit_bytes_per_s = limit;
                 let sent_at = Moment::from_ms(n * 600);
                 send_window.saved(sent_at + 600 * MS, Slot(1), sent_at, 4_000, &uplink);
-                send_window.bytes
+                send_window.bytes_after(Span::ZERO, &uplink)
             });
         assert_eq!([windows[3], windows[4]], [5_000, TERMS.idle_bytes]);
+    }
+
+    /// What a holder that keeps its window full gets saved in a second, once trips take one and a half round trips.
+    fn bytes_per_s(round_trip: Span, limit_bytes_per_s: Option<u64>) -> usize {
+        let mut send_window = SendWindow::new(Terms { line_time: 10 * MS, ..TERMS });
+        let mut uplink = Uplink::default();
+        (uplink.round_trip, uplink.limit_bytes_per_s) = (round_trip, limit_bytes_per_s);
+        let (mut now, trip) = (Moment::START, round_trip * 3 / 2);
+        for _round in 0..20 {
+            send_window.saved(now + trip, Slot(1), now, send_window.bytes_after(Span::ZERO, &uplink), &uplink);
+            now += trip;
+        }
+        scale(send_window.bytes_after(Span::ZERO, &uplink), 1_000 * MS, trip)
+    }
+
+    #[test]
+    fn a_limit_leaves_a_window_a_third_to_a_half_of_the_line_at_any_distance() {
+        let rates = [20, 100, 370, 2_000].map(|ms| bytes_per_s(ms * MS, Some(500_000)));
+        assert!(rates.iter().all(|rate| (160_000..=250_000).contains(rate)), "{rates:?}");
+    }
+
+    #[test]
+    fn a_trip_that_the_distance_explains_is_never_too_long() {
+        assert!(bytes_per_s(2_000 * MS, None) >= TERMS.idle_bytes / 3);
+    }
+
+    #[test]
+    fn the_idle_windows_of_a_large_set_come_to_no_more_than_those_of_sixteen() {
+        let all_kib = [8, 16, 64, 256].map(|gateways| {
+            let (mut send_window, mut uplink) = (SendWindow::new(TERMS), Uplink::default());
+            uplink.gateways = gateways;
+            for ms in (25..1_000).step_by(25) {
+                send_window.saved(Moment::from_ms(ms), Slot(1), Moment::from_ms(ms - 25), 1_000, &uplink);
+            }
+            (gateways * send_window.bytes_after(Span::ZERO, &uplink)) >> 10
+        });
+        assert_eq!(all_kib, [2_048, 4_096, 4_096, 4_096]);
     }
 
     #[test]

@@ -53,9 +53,15 @@ fn longer_links_need_be_neither_steady_nor_free_of_loss() {
     }
 }
 
-/// Expected to fail: growth that follows the lifting of a cut is taken for a queue.
 #[test]
-#[should_panic(expected = "in round")]
+fn links_that_go_on_getting_longer_limit_the_node_only_briefly() {
+    for one_in in [50, 25] {
+        let limited = lengthen(0.0, |_, since| (since / one_in).min(200 * MS));
+        assert!(limited < 2_500 * MS, "{limited} at a slope of one in {one_in}");
+    }
+}
+
+#[test]
 fn links_that_get_longer_in_several_steps_limit_the_node_only_briefly() {
     let limited = lengthen(0.0, |_, since| (1 + since / (3 * SECOND)).min(3) * 40 * MS);
     assert!(limited < 4 * SECOND, "{limited}");

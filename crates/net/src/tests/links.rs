@@ -294,6 +294,22 @@ fn a_node_whose_links_get_longer_is_unheard_only_once_its_peers_stop() {
 }
 
 #[test]
+fn a_link_that_has_got_longer_is_not_backed_up() {
+    let mut world = linked(2);
+    let mut backed_up_ms = |ms: usize, delay| {
+        let step = |_: &usize| {
+            world.delay = delay;
+            world.post_stamped(0, &[1], Effort::Sure, 100);
+            world.run(10 * MS);
+            world.nodes[0].mesh.as_ref().unwrap().is_backed_up(world.now, &world.key(1)) == Some(true)
+        };
+        10 * (0..ms / 10).filter(step).count()
+    };
+    let [before, _, after] = [ONE_WAY, 185 * MS, 185 * MS].map(|delay| backed_up_ms(1_000, delay));
+    assert_eq!([before, after], [0, 0]);
+}
+
+#[test]
 fn a_link_that_works_both_ways_spares_the_pings_and_hides_no_silence() {
     let mut world = linked(2);
     let exchange = |world: &mut World, rounds| {

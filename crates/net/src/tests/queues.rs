@@ -124,6 +124,19 @@ fn a_link_is_backed_up_while_a_long_message_is_overdue() {
     assert!(world.latencies(1).len() == 1 && !is_backed_up(&world, Class::Urgent));
 }
 
+/// The page may wait long to be checked, and its request must not be repeated meanwhile.
+#[test]
+fn a_page_that_is_whole_still_counts_as_sent_since_its_request() {
+    let mut world = World::gateways(2);
+    world.run(500 * MS);
+    let has_sent_since = |world: &World, time| world.nodes[1].endpoint.has_sent_since(&world.key(0), time);
+    let asked_at = world.now;
+    world.send_stamped(0, 1, Class::Bulk, 200_000);
+    assert!(!has_sent_since(&world, asked_at));
+    world.run(2_000 * MS);
+    assert!(world.latencies(1).len() == 1 && has_sent_since(&world, asked_at) && !has_sent_since(&world, world.now));
+}
+
 #[test]
 fn jitter_seldom_makes_a_link_look_backed_up() {
     let mut world = World::gateways(2);

@@ -84,7 +84,8 @@ mod tests {
     fn an_answer_that_breaks_off_on_a_slow_line_leaves_that_to_the_ledger_for_a_while() {
         let mut fetching = Fetching::new();
         assert_eq!(ask(&mut fetching, 0, 4_500, true), [0, 500, 1_500, 3_500]);
-        let leaves = |ms: &u64| fetching.admits(Moment::from_ms(*ms), peer(*ms), true, |_, at| at < Moment::from_ms(4_500));
+        let leaves =
+            |ms: &u64| fetching.admits(Moment::from_ms(*ms), peer(*ms), true, |_, at| at < Moment::from_ms(4_500));
         assert_eq!((4_500..9_000).step_by(100).find(leaves), Some(7_500));
     }
 

@@ -30,8 +30,14 @@ impl Repairs {
             counters
         };
         Repairs {
-            sent_bytes: counters("repair_bytes_total", "Bytes sent to gateways and followers for what was late or lost"),
-            withheld: counters("withheld_repairs_total", "Repairs not sent, since earlier messages were still under way"),
+            sent_bytes: counters(
+                "repair_bytes_total",
+                "Bytes sent to gateways and followers for what was late or lost",
+            ),
+            withheld: counters(
+                "withheld_repairs_total",
+                "Repairs not sent, since earlier messages were still under way",
+            ),
         }
     }
 

@@ -336,6 +336,7 @@ impl Repair {
     /// Notes what the relay or the ledger has brought, after the chain has taken it in.
     pub fn relayed(&mut self, ctx: &Context, chain: &Chain, segment: &Segment, news: bool) {
         let last = segment.fragments.last().map(|last| last.id());
+        let has_advanced = last.is_some_and(|last| last.position > self.relayed_until);
         if let Some(last) = last {
             self.relayed_until = self.relayed_until.max(last.position);
             let is_ahead = chain.connected(&last.hash).is_none();
@@ -347,8 +348,12 @@ impl Repair {
         if news && last.is_some_and(|last| chain.connected(&last.hash).is_some()) {
             // An adopted tail has no certificates, so the log does not grow while the relay carries one.
             (self.relayed_at, self.guide) = (Some(ctx.now), None);
-        } else if !news && last.is_some_and(|last| last.position <= self.fetched_until) {
+        } else if !news && has_advanced && self.relayed_until <= self.fetched_until {
             self.budget.waste(ctx, segment.size());
+            // The relay is late, but at work. If the node went on fetching ahead of it, the whole log would come twice.
+            if ctx.me.is_some() && !has_duty(ctx, chain) {
+                self.relayed_at = Some(ctx.now);
+            }
         }
     }
 

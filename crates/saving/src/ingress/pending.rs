@@ -54,8 +54,8 @@ const TERMS: Terms = Terms {
     // A surge of 70 Mbit/s at the usual trip.
     idle_bytes: 256 << 10,
     max_bytes: WINDOW_BYTES,
-    // A leader that falls behind gets all of it, and so does the next one.
-    all_idle_bytes: Some(4 << 20),
+    // An eighth of a second of four times the peak.
+    all_idle_bytes: 4 << 20,
 };
 
 enum State {

@@ -60,7 +60,7 @@ impl ProposalWindow {
             step_bytes: STEP_BYTES,
             idle_bytes,
             max_bytes: MAX_BYTES,
-            all_idle_bytes: None,
+            all_idle_bytes: usize::MAX,
         };
         ProposalWindow { send_window: SendWindow::new(terms), behind_at: BTreeMap::new() }
     }

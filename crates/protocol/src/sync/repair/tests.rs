@@ -390,3 +390,39 @@ fn a_distant_witness_gives_an_overtaken_fragment_longer_but_not_one_that_a_hando
     });
     assert_eq!(waits, [260, 4]);
 }
+
+/// For 20 s a gateway's relay brings each bundle of 128 KiB late, at 2.6 MB/s. Gives the share of the log that it gets twice.
+fn fetched_beside_a_late_relay(late: Span) -> f64 {
+    const EVERY_MS: u64 = 50;
+    let (whole, mut asker) = (Follower::off_duty(0).extended(400, &[0; 128 << 10]).chain, Follower::off_duty(0));
+    let (log, peer) = (Vec::from_iter(whole.log_after(Position::default())), key(100).public());
+    let saved_by = |now: Moment| (now.ms() / EVERY_MS) as usize;
+    let (mut relayed, mut twice) = (0, 0);
+    asker.ctx.saving.uplink.log_bytes_per_s = 2_600_000;
+    while saved_by(asker.ctx.now + 10 * MS) < log.len() {
+        asker.ctx.now += 10 * MS;
+        let saved = &log[..=saved_by(asker.ctx.now)];
+        let Follower { ctx, chain, repair } = &mut asker;
+        chain.certify(ctx, segment(&whole, saved.last().copied()).certificates.remove(0));
+        while relayed < saved_by(ctx.now.saturating_sub(late)) {
+            let (bundle, news) = (segment(&whole, [log[relayed]]), chain.link(&log[relayed].id().hash).is_none());
+            chain.insert(ctx, log[relayed].clone(), false);
+            chain.certify(ctx, bundle.certificates[0].clone());
+            repair.relayed(ctx, chain, &bundle, news);
+            (relayed, twice) = (relayed + 1, twice + usize::from(!news));
+        }
+        repair.poll(ctx, chain, |_| vec![peer]);
+        for (_, request) in asker.sent() {
+            let Message::Fetch { after, .. } = request else { continue };
+            let lacking = saved.iter().copied().filter(|fragment| fragment.id().position > after);
+            asker.take(peer, &segment(&whole, lacking));
+        }
+    }
+    twice as f64 / log.len() as f64
+}
+
+#[test]
+fn a_gateway_gets_little_of_the_log_twice_however_late_its_relay_is() {
+    let shares = [100, 300, 600, 900, 1_500].map(|late_ms| fetched_beside_a_late_relay(late_ms * MS));
+    assert!(shares.iter().all(|share| *share < 0.25), "{shares:?}");
+}
