@@ -403,9 +403,10 @@ fn fetched_beside_a_late_relay(late: Span) -> f64 {
         asker.ctx.now += 10 * MS;
         let saved = &log[..=saved_by(asker.ctx.now)];
         let Follower { ctx, chain, repair } = &mut asker;
-        chain.certify(ctx, segment(&whole, saved.last().copied()).certificates.remove(0));
+        chain.certify(ctx, segment(&whole, saved.last().copied().into_iter()).certificates.remove(0));
         while relayed < saved_by(ctx.now.saturating_sub(late)) {
-            let (bundle, news) = (segment(&whole, [log[relayed]]), chain.link(&log[relayed].id().hash).is_none());
+            let (bundle, news) =
+                (segment(&whole, [log[relayed]].into_iter()), chain.link(&log[relayed].id().hash).is_none());
             chain.insert(ctx, log[relayed].clone(), false);
             chain.certify(ctx, bundle.certificates[0].clone());
             repair.relayed(ctx, chain, &bundle, news);
