@@ -51,6 +51,7 @@ use crate::{
         network::Network,
         quorum,
         replay::Mismatch,
+        restore::Stamps,
         seen::Seen,
         stall::StallWatch,
         waiver::Waivers,
@@ -89,6 +90,9 @@ pub struct Settings {
     /// How long a start with no running leader waits for silent gateways and archives. Only tests change it.
     #[serde(skip)]
     pub start_patience: Duration,
+    /// A file outside the data folder that keeps the replica's height, which exposes an old snapshot of the folder's volume.
+    #[serde(skip)]
+    pub height_note: Option<PathBuf>,
     /// Each gets all history. With none, nothing leaves the disk.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<Location>,
@@ -125,6 +129,7 @@ impl Default for Settings {
             keep_bytes: 16 << 30,
             line_bytes_per_s: 0,
             start_patience: START_PATIENCE,
+            height_note: None,
             archives: Vec::new(),
         }
     }
@@ -190,6 +195,7 @@ pub(crate) struct Shared {
     /// The highest block that it had had before this start.
     pub found_height: u64,
     pub seen: Seen,
+    pub stamps: Stamps,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -334,6 +340,7 @@ impl Shared {
         if let Err(error) = copied::adopt(&*disk, &dir, copied::sync_file_system) {
             tracing::warn!(%error, "cannot make sure that the folder's files are on disk, and will try at the next start");
         }
+        let stamps = Stamps::new(disk.clone(), &dir, claim.clone(), settings.height_note.clone(), owner);
         let files = Files::open(disk, &dir, claim)?;
         let open = |location| Archive::open(location, &base.chain().hash.to_string());
         let archives = settings.archives.iter().map(open).collect::<io::Result<_>>()?;
@@ -349,7 +356,8 @@ impl Shared {
             limits: Limits::new(settings.max_clients),
             uploads: Uploads::new(replicas),
             trees: Trees::default(),
-            seen: Seen::open(&files, replicas),
+            seen: Seen::open(&files, replicas, me, stamps.read()),
+            stamps,
             healing: Healing::new(history.floor().extent(), found_height),
             archives,
             history,
@@ -540,8 +548,12 @@ impl Shared {
     async fn supervise(self: Arc<Self>) {
         let Some(mut highest) = self.stop.run_until_cancelled(self.rejoin()).await else { return };
         self.wait_for("it is writing its Raft journal to its disk, and reading its state from that".into());
+        let mut is_stamping = false;
         while let Some(written) = self.stop.run_until_cancelled(self.write_journal(std::mem::take(&mut highest))).await
         {
+            if written.is_ok() && !std::mem::replace(&mut is_stamping, true) {
+                self.stop.run_until_cancelled(self.begin_stamping()).await;
+            }
             let (alive, mut machine) = mpsc::channel(1);
             let outcome = async { self.run_raft(written?, alive).await }.await;
             // Raft's shutdown does not wait for its state machine, which would apply what it has queued to the next one's state.
