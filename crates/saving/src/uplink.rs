@@ -49,7 +49,7 @@ pub struct Uplink {
     pub limit_bytes_per_s: Option<u64>,
     pub unrelayed_bytes: usize,
     pub is_unheard: bool,
-    /// The round trip to a typical gateway, and how many gateways share a leader.
+    /// The round trip to a typical gateway, with the wait for a thin line's next send. And how many gateways share a leader.
     pub round_trip: Span,
     pub gateways: usize,
     /// The rate of the log, which every line has carried.
