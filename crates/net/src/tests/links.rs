@@ -262,7 +262,7 @@ fn the_usual_round_trip_is_the_distance_whatever_the_queues() {
 }
 
 #[test]
-fn the_present_round_trip_soon_follows_a_delay_of_a_second_and_its_end() {
+fn the_round_trip_soon_follows_a_delay_of_a_second_and_its_end() {
     let mut world = linked(4);
     for (delay, seconds) in [(SECOND, 6), (ONE_WAY, 3)] {
         world.delay = delay;
@@ -270,8 +270,8 @@ fn the_present_round_trip_soon_follows_a_delay_of_a_second_and_its_end() {
             world.post_stamped(node, &[1, 2, 3].map(|step| (node + step) % 4), Effort::Once, 100);
             world.run(25 * MS);
         }
-        let present = world.nodes[0].mesh.as_ref().unwrap().present_round_trip;
-        assert!(present.is_some_and(|trip| trip.abs_diff(2 * delay) <= delay / 10), "{present:?} at {delay}");
+        let usual = world.nodes[0].mesh.as_ref().unwrap().usual_round_trip;
+        assert!(usual.is_some_and(|trip| trip.abs_diff(2 * delay) <= delay / 10), "{usual:?} at {delay}");
     }
 }
 
@@ -291,6 +291,22 @@ fn a_node_whose_links_get_longer_is_unheard_only_once_its_peers_stop() {
     assert_eq!(unheard_for(&mut world, 10_000, |since| since.min(SECOND) * 18 / 100), 0);
     world.nodes[1..].iter_mut().for_each(|node| node.running = false);
     assert!(unheard_for(&mut world, 1_000, |_| 180 * MS) > 0);
+}
+
+#[test]
+fn a_link_that_has_got_longer_is_not_backed_up() {
+    let mut world = linked(2);
+    let mut backed_up_ms = |ms: usize, delay| {
+        let step = |_: &usize| {
+            world.delay = delay;
+            world.post_stamped(0, &[1], Effort::Sure, 100);
+            world.run(10 * MS);
+            world.nodes[0].mesh.as_ref().unwrap().is_backed_up(world.now, &world.key(1)) == Some(true)
+        };
+        10 * (0..ms / 10).filter(step).count()
+    };
+    let [before, _, after] = [ONE_WAY, 185 * MS, 185 * MS].map(|delay| backed_up_ms(1_000, delay));
+    assert_eq!([before, after], [0, 0]);
 }
 
 #[test]
