@@ -1,4 +1,4 @@
-"""Additions to small_chain: delay, jitter and loss on the links to and between the ledger's replicas, and a steady load.
+"""Additions to small_chain: delay, jitter, loss and duplicates on the links to and between the replicas, and a steady load.
 
 All that goes to or from a replica's address passes a TUN device, behind which a small program holds it. No rate is limited."""
 
@@ -25,7 +25,7 @@ SOURCE = r"""
 #include <unistd.h>
 #define TICKS 8192
 struct packet { struct packet *next; int size; unsigned char data[]; } *first[TICKS], *last[TICKS];
-struct kind { long delay, jitter, loss, in_order, bytes; };
+struct kind { long delay, jitter, loss, in_order, bytes, twice; };
 static long latest[65536];
 static long now(void) { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec * 1000 + t.tv_nsec / 1000000; }
 int main(int count, char **args) {
@@ -46,10 +46,12 @@ int main(int count, char **args) {
             if (random() % 1000 < kind->loss) continue;
             long due = now() + kind->delay + random() % (kind->jitter + 1), *flow = latest + (caller ^ (to == 7400) << 15);
             if (kind->in_order) *flow = due = due > *flow ? due : *flow;
-            struct packet *p = malloc(sizeof *p + size);
-            p->next = 0, p->size = size, memcpy(p->data, in, size), due %= TICKS;
-            if (first[due]) last[due]->next = p; else first[due] = p;
-            last[due] = p;
+            for (int copies = 1 + (random() % 100000 < kind->twice); copies--;) {
+                struct packet *p = malloc(sizeof *p + size);
+                p->next = 0, p->size = size, memcpy(p->data, in, size), due %= TICKS;
+                if (first[due]) last[due]->next = p; else first[due] = p;
+                last[due] = p;
+            }
         }
         for (long at = now();; done++) {
             for (struct packet *p; (p = first[done % TICKS]); free(p)) first[done % TICKS] = p->next, size = write(tuns[0].fd, p->data, p->size);
@@ -85,16 +87,19 @@ def ledger_afar(node):
         node.listen = node.address = f"{node.host}:7400"
 
 
-def set_links(between_replicas, delay_ms=0, jitter_ms=0, loss_percent=0, in_order=False):
-    """Each packet takes from `delay_ms` to `delay_ms + jitter_ms`, each way. With `in_order`, none overtakes another."""
+def set_links(between_replicas, delay_ms=0, jitter_ms=0, loss_percent=0, in_order=False, twice_percent=0):
+    """Each packet takes from `delay_ms` to `delay_ms + jitter_ms`, each way. With `in_order`, none overtakes another.
+    `twice_percent` of the packets are followed at once by a copy."""
     with open(f"{DIR}/links", "r+b") as file:
-        file.seek(40 * between_replicas)
+        file.seek(48 * between_replicas)
         file.write(struct.pack("4q", delay_ms, jitter_ms, round(loss_percent * 10), in_order))
+        file.seek(8, os.SEEK_CUR)
+        file.write(struct.pack("q", round(twice_percent * 1000)))
 
 
 def carried():
     """The bytes between clients and replicas, and between replicas."""
-    return struct.unpack("10q", open(f"{DIR}/links", "rb").read(80))[4::5]
+    return struct.unpack("12q", open(f"{DIR}/links", "rb").read(96))[4::6]
 
 
 def load(chain, rate, size):
