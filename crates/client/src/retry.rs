@@ -38,10 +38,6 @@ const OUTAGE_REFUND: f64 = 8.0;
 /// After this many silent gateways a send tries any other, since neighbours in a list often fail together.
 const SILENT_NEIGHBOURS: u32 = 3;
 
-static TRIAL: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-    std::env::var("RETRY").unwrap_or("0,0".into()).split(',').map(|n| n.parse().unwrap()).collect()
-});
-
 /// One submission of a transaction to one gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Offer {
@@ -160,15 +156,13 @@ pub struct Retries {
     gateways: Vec<Health>,
     /// Until then the budget is kept for transactions that no gateway holds.
     reserved_until: Duration,
-    /// How many of those may be offered meanwhile, in the place of first offers that have been saved.
-    freed: f64,
     jitter: SmallRng,
 }
 
 impl Retries {
     pub fn new(gateways: usize, seed: u64) -> Retries {
         let (ranking, jitter) = (Ranking::new(gateways), SmallRng::seed_from_u64(seed));
-        Retries { ranking, gateways: vec![Health::default(); gateways], reserved_until: Duration::ZERO, freed: 0.0, jitter }
+        Retries { ranking, gateways: vec![Health::default(); gateways], reserved_until: Duration::ZERO, jitter }
     }
 
     /// The gateway for a send that is not hedged.
@@ -319,15 +313,10 @@ impl Retries {
             Some(_) => !is_pausing,
         };
         let count = self.gateways.len();
-        let first = if attempts.silences < SILENT_NEIGHBOURS && !(is_busy && TRIAL[1] > 0.0) { 0 } else { self.jitter.random_range(0..count) };
+        let first = if attempts.silences < SILENT_NEIGHBOURS { 0 } else { self.jitter.random_range(0..count) };
         let places = (first..count).chain(0..first).filter(may_have);
         let place = places.min_by_key(|place| (attempts.offers_to(*place), self.rank(now, *place)))?;
-        if now >= self.reserved_until {
-            self.freed = 0.0;
-        }
-        let has_place = self.freed >= 1.0;
-        self.freed -= f64::from(has_place);
-        if has_place || self.ranking.spend(now) {
+        if self.ranking.spend(now) {
             return Some(self.offer(now, attempts, place, setback.filter(|_| is_repair)));
         }
         if is_repair {
@@ -347,9 +336,6 @@ impl Retries {
             self.ranking.restore(offer.place);
         }
         self.refund(now, offer);
-        if now < self.reserved_until && offer.at == attempts.began {
-            self.freed += TRIAL[0];
-        }
         let first = attempts.dealings[0];
         let is_outrun = offer.place != first.place && matches!(first.setback, None | Some(Setback::Busy(_)));
         if attempts.is_hedged {

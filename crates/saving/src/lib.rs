@@ -54,7 +54,7 @@ pub use self::{
     uplink::Uplink,
 };
 use self::{
-    ingress::{order::Successors, pending::Outbox},
+    ingress::{order::Successors, pending::Outbox, refused::Refused},
     leader::proposal_window::RelayLag,
     slots::Slots,
     witness::receipt::ReceiptSender,
@@ -73,6 +73,7 @@ pub struct Saving {
     receipts: ReceiptSender,
     outbox: Outbox,
     successors: Successors,
+    refused: Refused,
     /// The bytes that the log has taken, under any leader.
     logged: MovingAverage,
     relay_lag: RelayLag,
@@ -92,6 +93,7 @@ impl Saving {
             receipts: ReceiptSender::default(),
             outbox: Outbox::new(ctx.random()),
             successors: Successors::default(),
+            refused: Refused::default(),
             logged: MovingAverage::default(),
             relay_lag: RelayLag::default(),
             stalled_at: Moment::START,

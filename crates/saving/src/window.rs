@@ -155,6 +155,16 @@ impl SendWindow {
         (self.bytes, self.is_opening) = (self.bytes.min(bytes), true);
     }
 
+    pub fn uncongested_bytes(&self) -> usize {
+        self.bytes.max(self.terms.idle_bytes)
+    }
+
+    /// The part of that which makes no more than a slight queue.
+    pub fn prompt_bytes(&self) -> usize {
+        let fitting = scale(self.last_round.most_in_flight, self.base_trip + SLIGHT_QUEUE, self.trip());
+        fitting.clamp(self.terms.idle_bytes / 2, self.uncongested_bytes())
+    }
+
     /// The mean trip of the last round.
     pub fn trip(&self) -> Span {
         self.last_round.mean_trip()
@@ -513,6 +523,14 @@ mod tests {
                 send_window.saved(Moment::from_ms(ms), Slot(1), Moment::from_ms(saved_until), in_flight, &uplink);
             }
         }
+    }
+
+    #[test]
+    fn the_prompt_part_of_a_window_leaves_out_its_queue() {
+        let mut path = Path::new(1);
+        let trip = (0..5).map(|_| path.run_slot(100_000, 20 * MS)).last();
+        let prompt_trip = MS * path.holders[0].prompt_bytes() as u64 / 100_000;
+        assert!(trip > Some(44 * MS) && prompt_trip < 37 * MS, "{trip:?} and {prompt_trip:?}");
     }
 
     #[test]

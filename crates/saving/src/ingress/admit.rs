@@ -17,6 +17,8 @@ const BACKLOG_PARTS: u64 = 8;
 /// Those that an earlier process has answered.
 const FORMER_CLIENTS: Client = Client::Trusted(u64::MAX);
 
+static TRIAL: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NO_SPARE_RULE").is_err());
+
 /// What is the same for all submissions of one moment.
 struct Conditions {
     closed: Option<Refusal>,
@@ -153,7 +155,7 @@ impl Saving {
 
     /// Refuses, by their places, those of one client's transactions that cannot be taken now whatever their signatures.
     /// Those that the gateway or its log has already are marked, so that their signatures are not checked again.
-    pub fn screen(&self, scope: &Scope, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+    pub fn screen(&mut self, scope: &Scope, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
         let (conditions, mut ahead, mut refused) = (self.conditions(scope), Usage::default(), Vec::new());
         for (place, transaction) in transactions.iter().enumerate() {
             if self.outbox.holds(&transaction.id()) || self.has_in_line(transaction.into()) {
@@ -212,7 +214,7 @@ impl Saving {
 
     /// For a transaction that is not in flight, if `ahead` joins its client's queue before it. One that hurries has no queue.
     fn judge(
-        &self,
+        &mut self,
         scope: &Scope,
         conditions: &Conditions,
         client: Client,
@@ -221,6 +223,9 @@ impl Saving {
     ) -> Verdict {
         let (expiry, clients) = (transaction.fields().expiry(), &self.outbox.clients);
         let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
+        self.refused.age(scope.ctx.now);
+        let is_repeat = *TRIAL && self.refused.contains(&transaction.id());
+        let send_window = &self.outbox.send_window;
         let refusal = match (self.judge_by_log(scope.chain, transaction), conditions.closed) {
             (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,
             (_, Some(closed)) => closed,
@@ -229,9 +234,17 @@ impl Saving {
             _ => match ahead {
                 Some(ahead) if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
                 Some(ahead) if !clients.has_room_for(scope.ctx.now, client, transaction, ahead) => Refusal::Overloaded,
+                Some(ahead)
+                    if is_repeat && !clients.has_spare_send_window(client, ahead, send_window.prompt_bytes()) =>
+                {
+                    Refusal::Overloaded
+                }
                 _ => return Verdict::Take,
             },
         };
+        if refusal == Refusal::Overloaded {
+            self.refused.insert(scope.ctx.now, &transaction.id());
+        }
         Verdict::Refuse(unless_in_doubt(scope, refusal))
     }
 }

@@ -252,6 +252,12 @@ impl Clients {
             && self.urgent.take(now, client, transaction.bytes().len() as u64, URGENT_BYTES_PER_S, URGENT_BURST)
     }
 
+    /// Whether `client` can send more and still leave new transactions a quarter of the send window.
+    pub fn has_spare_send_window(&self, client: Client, ahead: &Usage, send_window_bytes: usize) -> bool {
+        self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
+            && self.used_bytes(client) + ahead.total.bytes < send_window_bytes / 4 * 3
+    }
+
     /// How much of the send window is taken, for `client`. Appeals get what its own clients leave, and take nothing from them.
     fn used_bytes(&self, client: Client) -> usize {
         self.in_flight_bytes - if is_appeal(client) { 0 } else { self.adopted_bytes }

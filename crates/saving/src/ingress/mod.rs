@@ -6,4 +6,5 @@ pub mod deadline;
 pub mod fair_queue;
 pub mod order;
 pub mod pending;
+pub mod refused;
 pub mod submission;

@@ -16,7 +16,8 @@ use tidewater_client::stream::{Answer, decode_answer, encode_submission, handsha
 use super::{Dialer, Lane, Outcome, Setting, Stream};
 use crate::clock::Clock;
 
-/// With this much waiting for the socket, a link takes nothing more.
+/// With this much waiting for the socket, a link takes no retries, and with that much nothing at all.
+const CONGESTED_BYTES: usize = 256 << 10;
 const FULL_BYTES: usize = 16 << 20;
 
 static CONNECTIONS: AtomicU32 = AtomicU32::new(0);
@@ -115,6 +116,10 @@ impl Link {
 impl Stream for Link {
     fn number(&self) -> u32 {
         self.number
+    }
+
+    fn is_congested(&self) -> bool {
+        self.unsent.len() > CONGESTED_BYTES
     }
 
     fn is_full(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The load generator: open loop, so a slow answer never delays the next transaction.
 
-mod client;
+mod hedging;
 mod lane;
 mod link;
 #[cfg(test)]
@@ -43,10 +43,9 @@ pub type Kept = (Arc<Signed>, Placed);
 #[derive(Clone)]
 pub struct Setting {
     pub gateways: Vec<SocketAddr>,
-    /// Each gateway's.
-    pub zones: Vec<usize>,
-    pub hedging: bool,
-    /// Added to the clients' patience, for the network's round trips.
+    /// Each gateway's zone, if clients hedge.
+    pub hedging: Option<Vec<usize>>,
+    /// Added to the clients' timeouts, for the network's round trips.
     pub slack_us: u64,
     /// Transactions that fall due this close together share a write.
     pub round_us: u64,
@@ -61,8 +60,7 @@ impl Setting {
     pub fn new(layout: &Layout, keeper: Option<mpsc::Sender<Kept>>, live: Arc<Live>) -> Setting {
         Setting {
             gateways: layout.gateways().map(|gateway| gateway.api).collect(),
-            hedging: layout.scenario.traffic.hedging,
-            zones: layout.gateways().map(|gateway| gateway.zone).collect(),
+            hedging: layout.scenario.traffic.hedging.then(|| layout.gateways().map(|gateway| gateway.zone).collect()),
             slack_us: 3 * layout.scenario.network.longest_round_trip().as_micros() as u64,
             round_us: round_us(&layout.scenario),
             signed_notices: keeper.is_some(),

@@ -63,18 +63,18 @@ fn serve(mut socket: TcpStream, manner: Manner) -> std::io::Result<()> {
     }
 }
 
-/// Sends five transactions to the first of some gateways.
-fn send_to(manners: &[Manner]) -> Record {
+/// Sends five transactions to a gateway of the given manner, beside which there is one that saves.
+fn send_to(manner: Manner) -> Record {
     let listen = |manner| {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         std::thread::spawn(move || listener.incoming().flatten().for_each(|socket| drop(serve(socket, manner))));
         address
     };
+    let gateways = vec![listen(manner), listen(Manner::Saves)];
     let setting = Setting {
-        gateways: manners.iter().copied().map(listen).collect(),
-        zones: vec![0; manners.len()],
-        hedging: false,
+        gateways,
+        hedging: None,
         slack_us: 0,
         round_us: 60,
         signed_notices: false,
@@ -102,21 +102,20 @@ fn send_to(manners: &[Manner]) -> Record {
 fn a_client_moves_on_from_a_gateway_that_fails() {
     let refusals = [Refusal::Unavailable, Refusal::Expired].map(Manner::Refuses);
     for manner in [Manner::HangsUp, Manner::StaysSilent].into_iter().chain(refusals) {
-        let record = send_to(&[manner, Manner::Saves]);
+        let record = send_to(manner);
         assert!(record.sent.iter().all(|sent| sent.wait_us().is_some() && sent.sends >= 2), "{:?}", record.sent);
     }
 }
 
-/// It has no other gateway, which it would try at once.
 #[test]
 fn a_client_waits_as_long_as_a_refusal_asks() {
-    for sent in send_to(&[Manner::RefusesOnce]).sent {
+    for sent in send_to(Manner::RefusesOnce).sent {
         assert!(sent.wait_us().unwrap() >= 100_000 && sent.last_refusal == Some(Refusal::Overloaded), "{sent:?}");
     }
 }
 
 #[test]
 fn an_answer_that_does_not_verify_saves_nothing() {
-    let record = send_to(&[Manner::Forges, Manner::Saves]);
+    let record = send_to(Manner::Forges);
     assert_eq!((record.false_answers.len(), record.sent.iter().filter_map(|sent| sent.saved).count()), (5, 0));
 }

@@ -54,6 +54,10 @@ impl Stream for Submissions {
         self.caller.stream
     }
 
+    fn is_congested(&self) -> bool {
+        false
+    }
+
     fn is_full(&self) -> bool {
         false
     }

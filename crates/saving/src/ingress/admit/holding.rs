@@ -51,7 +51,7 @@ impl Saving {
             self.successors.add(scope.ctx.now, submission);
         } else {
             let refusal = if predecessor == Whereabouts::Absent { self.why_absent(scope) } else { Refusal::Overloaded };
-            let submission = scope.ctx.refund(submission);
+            let submission = self.release(scope, submission, refusal);
             self.turn_away(scope, submission, super::unless_in_doubt(scope, refusal));
         }
         self.release_successors(scope);
@@ -145,8 +145,16 @@ impl Saving {
         }
     }
 
+    /// Lets go of one that is about to be refused.
+    fn release(&mut self, scope: &mut Scope, submission: Funded, refusal: Refusal) -> Submission {
+        if refusal == Refusal::Overloaded {
+            self.refused.insert(scope.ctx.now, &submission.transaction.id());
+        }
+        scope.ctx.refund(submission)
+    }
+
     fn refuse_held(&mut self, scope: &mut Scope, submission: Funded, refusal: Refusal) {
-        let ticket = scope.ctx.refund(submission).ticket;
+        let ticket = self.release(scope, submission, refusal).ticket;
         let refusal = super::unless_in_doubt(scope, refusal);
         scope.ctx.outputs().push(Output::Refused { ticket, refusal });
     }
