@@ -155,7 +155,7 @@ impl SendWindow {
         (self.bytes, self.is_opening) = (self.bytes.min(bytes), true);
     }
 
-    pub fn uncongested_bytes(&self) -> usize {
+    fn uncongested_bytes(&self) -> usize {
         self.bytes.max(self.terms.idle_bytes)
     }
 

@@ -17,8 +17,6 @@ const BACKLOG_PARTS: u64 = 8;
 /// Those that an earlier process has answered.
 const FORMER_CLIENTS: Client = Client::Trusted(u64::MAX);
 
-static TRIAL: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NO_SPARE_RULE").is_err());
-
 /// What is the same for all submissions of one moment.
 struct Conditions {
     closed: Option<Refusal>,
@@ -224,7 +222,7 @@ impl Saving {
         let (expiry, clients) = (transaction.fields().expiry(), &self.outbox.clients);
         let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
         self.refused.age(scope.ctx.now);
-        let is_repeat = *TRIAL && self.refused.contains(&transaction.id());
+        let is_repeat = self.refused.contains(&transaction.id());
         let send_window = &self.outbox.send_window;
         let refusal = match (self.judge_by_log(scope.chain, transaction), conditions.closed) {
             (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,

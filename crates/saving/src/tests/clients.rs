@@ -231,20 +231,15 @@ fn an_overload_with_gaps_is_refused_at_once_and_the_rest_soon_waits_little_over_
 }
 
 #[test]
-fn a_refused_transaction_that_comes_again_queues_like_any_other() {
+fn what_was_refused_gets_only_spare_send_window() {
     let mut rig = Rig::voting();
-    rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
-    let all = rig.transactions(100, 1_000);
-    let submit = |transaction| Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction };
-    let waiting = [0, 2_050].map(|ms| {
-        rig.base.ctx.now += ms * MS;
-        rig.with(|saving, scope| saving.release_held(scope));
-        all[..4].iter().filter(|_| ms > 0).for_each(|sent| rig.saving.outbox.clients.resolved(CLIENT, sent));
-        let before = rig.saving.outbox.clients.waiting();
-        rig.admit(all.iter().cloned().map(submit).collect());
-        rig.saving.outbox.clients.waiting() - before
-    });
-    assert_eq!(waiting, [100, 96]);
+    let all = rig.transactions(300, 1_000);
+    all[..2].iter().for_each(|transaction| rig.saving.refused.insert(rig.base.ctx.now, &transaction.id()));
+    rig.base.chain.progress_at = rig.base.ctx.now;
+    for transaction in [0].into_iter().chain(2..200).chain([1, 200]).map(|n| all[n].clone()) {
+        rig.admit(vec![Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }]);
+    }
+    assert_eq!([0, 1, 200].map(|n| rig.saving.outbox.holds(&all[n].id())), [true, false, true]);
 }
 
 /// If it were forwarded later, it would have only the next turn, and could not be refused any more.

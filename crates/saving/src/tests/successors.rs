@@ -134,9 +134,10 @@ fn a_successor_that_waits_in_vain_is_refused_by_name_and_never_forwarded() {
 }
 
 #[test]
-fn successors_wait_half_a_second_for_another_gateway_to_save_their_predecessor() {
+fn the_successors_of_a_refused_transaction_wait_for_another_gateway_to_save_it() {
     let mut rig = running();
     let [a, b, c] = chain_of(&rig, [9; 3]);
+    rig.saving.refused.insert(rig.base.ctx.now, &a.id());
     submit(&mut rig, &[&b, &c]);
     wait(&mut rig, 450);
     grow(&mut rig, 1, &[a]);
