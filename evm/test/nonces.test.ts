@@ -7,6 +7,7 @@ import { type AddressInfo, connect, createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 
+import { Client } from "@tidewater/client";
 import { Devnet, until } from "@tidewater/testing";
 import { type Hex, keccak256 } from "viem";
 
@@ -49,9 +50,16 @@ test("nonces", async (t) => {
   await Promise.all([near.ready(), far.ready()]);
 
   await t.test("an adapter whose clock is slow knows what another has just saved", async () => {
-    const { address } = funded(0);
+    const [{ address }, follower] = [funded(0), new Client(devnet.genesis, [api])];
+    const gateways = devnet.nodes
+      .filter(({ role }) => role === "gateway")
+      .map((node) => new Client(devnet.genesis, [node.api]));
     for (const nonce of range(6)) {
       const hash = await call(near.url, "eth_sendRawTransaction", await payment(funded(0), address, nonce));
+      // The gateway that it asks must not be behind as well.
+      const { saved } = await follower.status();
+      const hasIt = async (gateway: Client) => (await gateway.status()).saved >= saved;
+      await Promise.all(gateways.map((gateway) => until("a gateway", () => hasIt(gateway), PATIENCE_MS)));
       if (nonce % 2) assert.notEqual(await call(far.url, "eth_getTransactionByHash", hash), null);
       else assert.equal(Number(await call(far.url, "eth_getTransactionCount", address, "pending")), nonce + 1);
     }
