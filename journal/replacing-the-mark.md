@@ -47,6 +47,17 @@ If not, any later reader finds the new address, and its copy of the journal eith
 - Every 2 to 4 s the writer's thread spends two syncs between votes, and once a slot the note takes one on its own thread. Each takes at most a hundredth of a slow disk's time.
 - One inotify instance for each process. Without one the node warns, and has only the timer.
 
+One store synced a receipt every 1 to 4 ms, 3,000 times. The code before (`538e4e9d`) and after ran side by side on one ext4 disk, four times, on a shared machine with a load of about 30.
+This includes [the bound for notices](bugs/last-receipt-after-a-power-cut.md). No whole cluster was timed.
+
+| Microseconds until a sync is reported | Before | After |
+| --- | --: | --: |
+| Median | 508 to 553 | 508 to 553 |
+| 99th percentile | 1,337 to 1,989 | 1,346 to 2,191 |
+| 99.9th percentile | 3,098 to 7,052 | 3,671 to 8,486 |
+
+On tmpfs the median was 103 before and 101 after. An earlier try ran them in turn at a load of 60, and showed mostly that load: medians of 1.9 to 5.9 ms before, and 4.0 to 5.8 ms after.
+
 ## What is left
 
 - A backup that was read from a snapshot of the volume, or over NFS from another machine, passes if no replacement has followed it: at most 4 s of running on a quick disk. The note shortens that to a slot or two.
