@@ -1,6 +1,9 @@
 /** Stock watchers see each event once, and learn of one that a rewind has removed. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, request } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -65,6 +68,43 @@ test("viem and ethers follow events through a rewind", async (t) => {
   await engine.add(raws[1], raws[2]);
   await hear("+2");
   assert.deepEqual([byViem, byEthers], Array(2).fill(["+0", "+1", "-1", "+1", "+2"]));
+});
+
+test("viem hears each event once from engines that are taken in turn, and after one has gone", async (t) => {
+  const engines = await Promise.all(range(2).map(() => Engine.start()));
+  let [serving, turn, polls] = [engines, 0, 0];
+  const balancer = createServer((asked, answer) => {
+    const passed = request(serving[turn++ % serving.length]?.url ?? "", { method: "POST" }, (said) =>
+      said.pipe(answer),
+    );
+    asked.on("data", (body) => (polls += Number(String(body).includes("eth_getFilterChanges"))));
+    asked.pipe(passed).on("error", () => answer.destroy());
+  });
+  await once(balancer.listen(0, "127.0.0.1"), "listening");
+  const transport = http(`http://127.0.0.1:${(balancer.address() as AddressInfo).port}`, { timeout: PATIENCE_MS });
+  const viem = createPublicClient({ transport, pollingInterval: 20 }).extend(() => ({
+    uninstallFilter: () => Promise.resolve(true),
+  }));
+  const heard: string[] = [];
+  const unwatch = watchEvent(viem, { onLogs: (logs) => heard.push(...logs.map(name)) });
+  t.after(async () => {
+    unwatch();
+    balancer.close().closeAllConnections();
+    await Promise.all(engines.map((engine) => engine.stop()));
+  });
+  const add = (...block: Hex[]) => Promise.all(engines.map((engine) => engine.add(...block)));
+  const hear = (count: number) => until("an event", () => heard.length >= count, PATIENCE_MS);
+  await until("a poll", () => polls > 0, PATIENCE_MS);
+  await add(raws[0]);
+  await hear(1);
+  // Viem has asked the first engine for the height, and the second for the filter.
+  serving = engines.slice(0, 1);
+  await add(raws[1]);
+  for (let block = 0; block < 30; block++) await add();
+  await hear(2);
+  await add(raws[2]);
+  await hear(3);
+  assert.deepEqual(heard, ["+0", "+1", "+2"]);
 });
 
 test("a filter keeps to its blocks", async (t) => {
@@ -140,4 +180,33 @@ test("many logs come in parts", async (t) => {
     while (counts.at(-1) !== 0) counts.push((await call<unknown[]>(engine.url, "eth_getFilterChanges", filter)).length);
     assert.deepEqual(counts, [6_000, 6_000, 12_000, 6, 6, 0]);
   });
+});
+
+test("no answer has all logs of a flooded block, and a filter gives and removes them in parts", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  // Each logs a million bytes, and an answer has room for 33 of those.
+  const terms = { to: null, data: "0x620f42405fa0", gas: 16_000_000n } as const;
+  const flood = await Promise.all(range(40).map((nonce) => payment(funded(0), zeroAddress, nonce, terms)));
+  const [before, filter] = [await engine.add(), await call(engine.url, "eth_newFilter", {})];
+  const refusal = { code: -32005, message: /block 0x2 alone/ };
+  await engine.open();
+  await engine.extend(...flood);
+  await assert.rejects(call(engine.url, "eth_getLogs", { fromBlock: "pending", toBlock: "pending" }), refusal);
+  await assert.rejects(call(engine.url, "eth_getBlockReceipts", "pending"), refusal);
+  const { hash: blockHash } = await engine.close();
+  for (const query of [{ fromBlock: "0x0" }, { blockHash }])
+    await assert.rejects(call(engine.url, "eth_getLogs", query), refusal);
+  await assert.rejects(call(engine.url, "eth_getBlockReceipts", "0x2"), refusal);
+  const address = getContractAddress({ from: funded(0).address, nonce: 39n });
+  assert.equal((await call<Log[]>(engine.url, "eth_getLogs", { blockHash, address })).length, 1);
+
+  const poll = async () => {
+    const logs = await call<{ logIndex: Hex; removed: boolean }[]>(engine.url, "eth_getFilterChanges", filter);
+    return logs.map(({ logIndex, removed }) => (removed ? -1 - Number(logIndex) : Number(logIndex)));
+  };
+  assert.deepEqual([await poll(), await poll(), await poll()], [range(33), range(7, 33), []]);
+  await engine.choose(before.hash);
+  await engine.add();
+  assert.deepEqual([await poll(), await poll(), await poll()], [range(33, -40), range(7, -7), []]);
 });

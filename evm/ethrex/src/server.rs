@@ -87,6 +87,7 @@ async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
         "tw_keepDeposits" => written(notes::keep_deposits(&call, store), store),
         "tw_noteDeferred" => written(notes::note_deferred(&call, store), store),
         "tw_deferredBy" => notes::deferred_by(&call, store),
+        "tw_deferredTransaction" => view.read(|| notes::deferred_transaction(&call, store)).await,
         "tw_keptDeposits" => notes::kept_deposits(store),
         "tw_unnotedThrough" => notes::unnoted_through(store).map(Value::from).map_err(RpcErr::from),
         "tw_noteEarlier" => written(notes::note_earlier(&call, store).await, store),
@@ -103,11 +104,14 @@ async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
 async fn read(call: &RpcRequest, server: &Server) -> Result<Value, RpcErrorMetadata> {
     let Server { context, view, open, receipts, .. } = server;
     let (head, shown) = open.look(view, &context.storage).await?;
-    if let Some(shown) = &shown {
-        pending::check_closed(call, shown)?;
-        if let Some(answer) = pending::read(call, shown)? {
-            return Ok(answer);
-        }
+    shown.iter().try_for_each(|shown| pending::check_closed(call, shown))?;
+    if let ("eth_getBlockReceipts", Some([name])) = (call.method.as_str(), call.params.as_deref()) {
+        logs::check_receipts(name, shown.as_deref(), &context.storage).await?;
+    }
+    if let Some(shown) = &shown
+        && let Some(answer) = pending::read(call, shown)?
+    {
+        return Ok(answer);
     }
     Ok(match call.method.as_str() {
         "eth_getLogs" => logs::get(call, shown.as_deref(), context).await?,

@@ -108,10 +108,15 @@ async fn two_replicas_that_restart_beside_a_dead_one_go_on_by_command_but_not_fr
     }
 
     bench.stop("ledger-0", Signal::KILL).await;
-    for is_old in [true, false] {
+    // First the old folders, then copies of the newest, and then the newest.
+    for (other, refusal) in [("other", Some("would fork")), ("copy", Some("are copies")), ("other", None)] {
         for (name, folder) in left.iter().zip(&folders) {
             bench.stop(name, Signal::KILL).await;
-            renameat_with(CWD, folder, CWD, folder.with_extension("other"), RenameFlags::EXCHANGE).unwrap();
+            if other == "copy" {
+                let newest_and_copy = ["other", "copy"].map(|name| folder.with_extension(name));
+                assert!(Command::new("cp").arg("-a").args(newest_and_copy).status().unwrap().success());
+            }
+            renameat_with(CWD, folder, CWD, folder.with_extension(other), RenameFlags::EXCHANGE).unwrap();
         }
         left.iter().for_each(|name| bench.restart(name));
         for name in left {
@@ -119,8 +124,11 @@ async fn two_replicas_that_restart_beside_a_dead_one_go_on_by_command_but_not_fr
                 async || get(&bench.node(name).api, "/readyz").await.filter(|why| why.contains("answered: ledger-0\n"));
             eventually("it waits for the dead one", why).await;
         }
-        if is_old {
-            fails(&dir, &rejoin("ledger-1"), "would fork");
+        if let Some(why) = refusal {
+            fails(&dir, &rejoin("ledger-1"), why);
+        }
+        if other == "copy" {
+            assert!(succeeds(&dir, &format!("{} --restored", rejoin("ledger-1"))).contains("--restored --confirm"));
         }
     }
     assert!(Report::of(&bench.node("ledger-1").config).says("ledger", "`tidewater rejoin --config"));
