@@ -62,3 +62,7 @@ It worked on ext4 under Linux 7.3, and not on tmpfs. No older kernel was at hand
 Copying the code to anonymous huge pages would work on any kernel. It was not built: each process would then have its own copy in the processor's caches, and profilers would lose the symbols.
 
 **The price** is nine bits of the randomness in the program's address, and about 15 MB of shared pages in each process's resident size.
+
+## A longer run
+
+Four gateways of 0.6.0 and four new ones carried 1.9 MB/s for 70 s, past the first return of freed memory. The old ones took at most 174 to 218 MB, and the new ones 119 to 128.
