@@ -1,6 +1,6 @@
 # One thread for the ledger's links
 
-Tokio's threads had 8% of the samples in `peak`, and a gateway off duty woke them nearly 400 times a second for eight calls to the ledger. No byte is moved twice there: the time goes into wake-ups.
+Tokio's threads had 8% of the samples in `peak`. In an overloaded run, a gateway off duty woke them nearly 400 times a second for eight calls to the ledger.
 
 `strace` showed why. A packet passes through the endpoint's task, the connection's and the caller's. With four workers, each task that becomes ready wakes another worker, and the two then trade the timer.
 So all tasks but the API's now run on one thread (`c7a8043d`). That [had been tried](processor-time-of-0.6.0.md#the-last-row-taken-apart), and dropped since whole runs could not show it. Counts can.

@@ -1,6 +1,6 @@
 # Small pages in the heap, and huge ones for the code
 
-**A gateway's heap is half as large, and its threads take about 5% less time.** Neither change touches what a node does.
+**A gateway's heap is a third to a half smaller, and its threads take 3 to 5% less time.** Neither change touches what a node does.
 
 ## The problem
 
@@ -20,7 +20,7 @@ Most such pages are nearly empty, and a huge page makes all of each resident.
 ## How it was measured
 
 Sixteen real gateways ran `peak` at 20% loss for 10 s, on four cores of a shared AMD EPYC with IFMA. Times there vary by a third from run to run. So the variants ran **side by side in one cluster**, and for times the run was repeated with their places exchanged.
-With equal programs in effect, the two halves' time for a wake-up differed by 1% or less in the loops, and by 6 to 7% in the ledger's thread.
+In one such pair with no difference in effect, the halves differed by 2% in all. Their time for a wake-up differed by 1% in the loops, and by 4 to 6% in the ledger's thread.
 
 ## The heap
 
