@@ -21,6 +21,10 @@ A start reads only heads. Readiness cannot close that: reading every byte takes 
 So a replica now tells how far its first scrub has come, and `doctor` says to discard no other disk until it is through. The manual also says to keep an old disk until its replacement is ready, which has then fetched and checked every file.
 Two bad copies of one file and a third that is destroyed unasked are still a loss. The test is `files::a_replica_says_that_it_has_files_to_read_back_…`, and the case `replica-is-ready-with-a-rotten-piece-and-its-last-copy-is-discarded`.
 
+Making readiness wait for the scrub was weighed again, and not built. At the scrub's 32 MiB/s, each restart would be unready for 8.5 minutes with an archive. With none, which is the default, that is 7 hours for each day
+of history at 10 MB/s, so a rolling upgrade of a month-old ledger would take four weeks. That is the bug of `replica-reads-every-old-file-before-it-is-ready` again. And a replica that has run for days is as likely to have rotted as
+one that has just started, so "ready" would still not make it safe to discard a disk. `files::a_ready_replica_has_read_its_files_back` is expected to fail.
+
 ## J44: a second block 84 during a move into packs
 
 It did not repeat, in the tester's 26,040 reads of blocks through two migrations or in a test. `a_block_that_is_damaged_during_its_move_into_a_pack_never_becomes_another` cuts a loose block to each length up to 40 bytes, the trial's `TWLG` included, with and without zeros after it, before and during the move. The product read either the true block or none.

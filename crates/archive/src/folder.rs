@@ -4,6 +4,8 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
+    thread::sleep,
+    time::Duration,
 };
 
 use object_store::{ObjectStore, PutPayload, local::LocalFileSystem, prefix::PrefixStore};
@@ -18,6 +20,8 @@ use crate::{NO_PANIC, location::invalid, medium::Medium, site::Site};
 pub const MARKER: &str = "tidewater-archive";
 /// The extension of the note that is left beside a mount point beneath the marker.
 const MOUNTED: &str = "mounted";
+/// An upload that has just made a folder makes the next one inside it well within this time.
+const MAKING_FOLDERS: Duration = Duration::from_millis(100);
 
 pub struct Folder {
     root: PathBuf,
@@ -52,7 +56,8 @@ impl Medium for Folder {
             return Err(io::Error::new(io::ErrorKind::NotFound, why));
         }
         let object = self.objects.join(name);
-        object.ancestors().take_while(|part| *part != self.root).try_for_each(require_volume)
+        let mut parts = object.ancestors().take_while(|part| *part != self.root).enumerate();
+        parts.try_for_each(|(steps_up, part)| require_volume(part, steps_up > 1))
     }
 
     fn site(&self) -> io::Result<Site> {
@@ -72,9 +77,10 @@ impl Medium for Folder {
     }
 }
 
-/// What lies on a volume that is away only seems to be missing. A link to it then leads nowhere. Its mount point looks like any
-/// empty folder, so that gets a note while the volume is there.
-fn require_volume(part: &Path) -> io::Result<()> {
+/// What lies on a volume that is away only seems to be missing. A link to it then leads nowhere. Its mount point is an empty
+/// folder, which no upload and no loss of objects leaves where it `holds_folders`. Any other gets a note while the volume is there.
+fn require_volume(part: &Path, holds_folders: bool) -> io::Result<()> {
+    let is_empty = || io::Result::Ok(part.is_dir() && part.read_dir()?.next().is_none());
     let (note, shown) = (part.with_added_extension(MOUNTED), part.display());
     match statx(CWD, part, AtFlags::empty(), StatxFlags::TYPE) {
         Err(Errno::NOENT) if part.is_symlink() => {
@@ -87,7 +93,13 @@ fn require_volume(part: &Path) -> io::Result<()> {
             }
             Ok(())
         }
-        Ok(_) if part.is_dir() && note.exists() && part.read_dir()?.next().is_none() => Err(io::Error::other(format!(
+        Ok(_) if holds_folders && is_empty()? => {
+            sleep(MAKING_FOLDERS);
+            let why =
+                format!("{shown} is empty: mount its volume, or remove that folder if its files are gone for good");
+            if is_empty()? { Err(io::Error::other(why)) } else { Ok(()) }
+        }
+        Ok(_) if note.exists() && is_empty()? => Err(io::Error::other(format!(
             "{shown} is empty: mount its volume, or delete {} if that is gone for good",
             note.display()
         ))),

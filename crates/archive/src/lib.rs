@@ -165,6 +165,26 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn nothing_is_missing_or_written_at_a_mount_point_that_was_never_seen_in_use() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(MARKER), "").unwrap();
+        let archive =
+            Archive::open(&Location { folder: Some(dir.path().into()), ..Location::default() }, "chain").unwrap();
+        for point in ["chain", "chain/a"] {
+            fs::create_dir_all(dir.path().join(point)).unwrap();
+            for error in [archive.get("a/b/c", 9).await.unwrap_err(), archive.put("a/b/c", []).await.unwrap_err()] {
+                assert!(error.to_string().contains(&format!("{point} is empty")), "{error}");
+            }
+        }
+        fs::remove_dir(dir.path().join("chain/a")).and_then(|()| fs::remove_dir(dir.path().join("chain"))).unwrap();
+        archive.put("a/b/c", ["one".into()]).await.unwrap();
+        // An archive that has lost its objects is filled again.
+        fs::remove_file(dir.path().join("chain/a/b/c")).unwrap();
+        assert_eq!(archive.get("a/b/c", 9).await.unwrap(), None);
+        archive.put("a/b/c", ["one".into()]).await.unwrap();
+    }
+
+    #[tokio::test]
     async fn nothing_is_missing_behind_a_link_to_a_volume_that_is_away() {
         let dir = tempfile::tempdir().unwrap();
         let (folder, volume) = (dir.path().to_owned(), dir.path().join("volume"));

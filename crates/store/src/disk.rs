@@ -49,7 +49,7 @@ pub struct Identity {
 impl Identity {
     /// The identity of `file`, for its contents to name. It counts on a reserve only where a later file could not be told from
     /// this one, for lack of a birth time.
-    pub(crate) fn give(file: &dyn DiskFile) -> io::Result<Identity> {
+    pub fn give(file: &dyn DiskFile) -> io::Result<Identity> {
         let found = file.identity()?;
         if found.born_unix_ns != 0 {
             return Ok(Identity { has_reserve: false, ..found });

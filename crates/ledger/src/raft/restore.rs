@@ -76,11 +76,17 @@ impl Stamps {
         let temporary = path.with_added_extension("tmp");
         // One that a backup has caught could otherwise come back with its own identity.
         self.disk.remove(&temporary).ok();
-        let file = self.disk.open(&temporary, Mode::Write)?;
-        file.write_at(0, &frame::wrap(&encode(&(file.identity()?, height))))?;
+        let (file, stamp) =
+            (self.disk.open(&temporary, Mode::Write)?, |it: Identity| frame::wrap(&encode(&(it, height))));
+        file.write_at(0, &stamp(Identity::give(&*file)?))?;
         file.sync()?;
+        // Opening it to write would make an empty one.
+        let replaced = self.disk.open(&path, Mode::Read).and_then(|_| self.disk.open(&path, Mode::Write));
         self.disk.rename(&temporary, &path)?;
-        self.disk.sync_dir(&self.dir)
+        self.disk.sync_dir(&self.dir)?;
+        // A backup of hard links may still have the old file, which becomes a copy by this.
+        replaced.and_then(|old| old.write_at(0, &stamp(Identity::default()))).ok();
+        Ok(())
     }
 
     fn write_note(&self, height: u64) -> io::Result<()> {
@@ -168,20 +174,24 @@ mod tests {
         fs::create_dir(&dir).unwrap();
         assert_eq!(own.read(), Found::default());
         stamp(1);
-        // A second name keeps the file itself, as a volume's snapshot does.
+        let older = fs::read(&file).unwrap();
         fs::hard_link(&file, &kept).unwrap();
         own.write_identity(2).unwrap();
         assert_eq!(own.read(), Found { is_restored: false, noted: 1 }, "after a power cut between the two writes");
         stamp(3);
         assert_eq!(own.read(), Found { is_restored: false, noted: 3 });
 
-        fs::write(&file, fs::read(&kept).unwrap()).unwrap();
+        fs::write(&file, &older).unwrap();
         assert!(without_note.read().is_restored, "written in place");
         fs::remove_file(&file).unwrap();
         assert!(own.read().is_restored, "from before it had the file");
-        fs::copy(&kept, &file).unwrap();
+        fs::write(&file, &older).unwrap();
         assert!(without_note.read().is_restored, "copied");
         fs::rename(&kept, &file).unwrap();
+        assert!(without_note.read().is_restored, "a hard link");
+        // The very file with its own contents, as a volume's snapshot has it.
+        fs::write(&file, &older).unwrap();
+        OsDisk.open(&file, Mode::Write).unwrap().reserve();
         assert_eq!((own.read(), without_note.read()), (Found { is_restored: true, noted: 3 }, Found::default()));
         assert_eq!(stamps(Hash::of(b"another chain"), Some(note)).read(), Found::default());
     }

@@ -189,8 +189,8 @@ async fn a_replica_that_cannot_keep_new_pieces_is_unready_until_it_has_written_t
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replica_says_that_it_has_files_to_read_back_until_it_has_mended_a_rotten_one() {
+/// Restarts replica 0 with one bad bit in an old piece and a scrub that gets nowhere, and waits until it is ready.
+async fn restarted_with_a_rotten_piece() -> Cluster {
     let mut cluster = Cluster::plan(3, 1, |_| {}).started().await;
     let batch = cluster.chain.extend(cluster.chain.now(), [cluster.chain.entries(2, 9_000)]);
     cluster.chain.post(&cluster.client, &batch).await;
@@ -206,6 +206,20 @@ async fn a_replica_says_that_it_has_files_to_read_back_until_it_has_mended_a_rot
     cluster.nodes[0].config.settings.scrub_bytes_per_s = 1;
     cluster.start(0).await;
     cluster.all_ready().await;
+    cluster
+}
+
+/// A known issue: see journal/bugs/a-damaged-pack-lowers-the-height.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it is ready with a rotten piece"]
+async fn a_ready_replica_has_read_its_files_back() {
+    let cluster = restarted_with_a_rotten_piece().await;
+    assert_eq!(cluster.status(0).unchecked_height, 0, "it is ready with a rotten piece");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_says_that_it_has_files_to_read_back_until_it_has_mended_a_rotten_one() {
+    let mut cluster = restarted_with_a_rotten_piece().await;
     assert!(cluster.status(0).unchecked_height > 0);
     cluster.stop(0).await;
     cluster.nodes[0].config.settings.scrub_bytes_per_s = u64::MAX;
