@@ -58,11 +58,12 @@ pub struct Links {
     driver: Arc<Driver>,
     mesh: Mesh,
     out: Output,
+    read_until: u64,
 }
 
 impl Links {
     pub(crate) fn new(driver: Arc<Driver>) -> Self {
-        Self { driver, mesh: Mesh::new(), out: Output::default() }
+        Self { driver, mesh: Mesh::new(), out: Output::default(), read_until: 0 }
     }
 
     /// Queues a message for each peer in `to` but this node. Nothing leaves before the next flush.
@@ -74,7 +75,7 @@ impl Links {
     /// Returns when to call again, on the runtime's clock: `u64::MAX` if nothing is pending, and a time that has passed
     /// if more waits than one send holds.
     pub fn flush(&mut self) -> u64 {
-        let Self { driver, mesh, out } = self;
+        let Self { driver, mesh, out, .. } = self;
         mesh.begin_flush(driver.now(), &driver.endpoint.shared);
         while mesh.flush_next(driver.now(), &driver.endpoint, out) {
             driver.flush(out);
@@ -87,10 +88,12 @@ impl Links {
 
     /// The messages in one read of the socket, which never waits. If it leaves datagrams unread, the watch stays ready.
     pub fn receive(&mut self) -> Vec<(PublicKey, Bytes)> {
-        let Self { driver, mesh, out } = self;
+        let Self { driver, mesh, out, read_until } = self;
+        *read_until = driver.now();
         let shared = &driver.endpoint.shared;
         mesh.receive_strays(driver.now(), shared, out);
         let read = driver.socket.receive_prompt(&mut |arrival, batch, segment| {
+            *read_until = driver.now().saturating_sub(arrival.waited);
             mesh.receive(driver.now(), shared, arrival, batch, segment, out);
         });
         if let Err(error) = read {
@@ -98,6 +101,11 @@ impl Links {
         }
         driver.flush(out);
         std::mem::take(&mut out.delivered)
+    }
+
+    /// All that came before this time has been received.
+    pub fn read_until(&self) -> u64 {
+        self.read_until
     }
 
     /// Lets the owner sleep until datagrams come.

@@ -37,6 +37,10 @@ use crate::{
 const BACKLOG_MICROS: u64 = 50_000;
 /// And of the round trips to its peers.
 const SURVEY_MICROS: u64 = 500_000;
+/// And of the time that its machine has lost to other guests.
+const STOLEN_MICROS: u64 = 200_000;
+/// A turn that has taken this long sends what is due before it reads on, or a leader with a backlog would seem dead.
+const LONGEST_SILENCE_MICROS: u64 = 10_000;
 const MAX_UNPUBLISHED_BYTES: usize = 32 << 20;
 
 /// Where the protocol's outputs go, apart from the network.
@@ -95,6 +99,10 @@ pub struct Driver {
     load: Load,
     backlog_at: u64,
     survey_at: u64,
+    /// When it last asked for the machine's stolen time, and what that was.
+    stolen: (u64, Option<u64>),
+    /// The protocol has been given all messages that came before this.
+    read_until: u64,
     net: NetEstimate,
     /// When the links next have something to send.
     flush_at: u64,
@@ -154,6 +162,8 @@ impl Driver {
             publisher,
             backlog_at: 0,
             survey_at: 0,
+            stolen: (0, None),
+            read_until: 0,
             net: NetEstimate::default(),
             flush_at: u64::MAX,
         })
@@ -302,6 +312,26 @@ impl Driver {
         }
     }
 
+    /// Has the protocol do what is due, and carries that out. Returns when that was done.
+    fn poll(&mut self) -> Now {
+        let now = self.shared.clocks.now();
+        if self.shared.gateway {
+            let delay = Span::from_micros(now.at.micros().saturating_sub(self.read_until));
+            self.machine.handle(now, Input::ReadDelay(delay));
+        }
+        let mut outputs = self.machine.poll(now);
+        // A sync takes longer than any send, so it starts first.
+        if outputs.iter().any(|output| matches!(output, Output::Sync(_))) {
+            outputs
+                .extract_if(.., |output| !matches!(output, Output::Send { .. }))
+                .for_each(|output| self.carry_out(now, output));
+        }
+        for output in self.send_messages(outputs) {
+            self.carry_out(now, output);
+        }
+        self.shared.clocks.now()
+    }
+
     fn announce(&self, event: Event) {
         match event {
             Event::Handoff { slot, leader, takeover: false, skipped, .. } => {
@@ -340,7 +370,7 @@ impl Turns for Driver {
     const URGENT: bool = true;
 
     fn turn(&mut self, commands: Vec<Command>) -> u64 {
-        let started = self.shared.clocks.now();
+        let (started, read_until) = (self.shared.clocks.now(), self.shared.unread.lock().since());
         if self.shared.gateway && started.at.micros() >= self.backlog_at {
             self.backlog_at = started.at.micros() + BACKLOG_MICROS;
             let written = self.outlets.audience.notes_written();
@@ -365,24 +395,26 @@ impl Turns for Driver {
             self.survey_at = started.at.micros() + SURVEY_MICROS;
             self.machine.handle(started, Input::RoundTrips(round_trips(&self.shared)));
         }
+        if self.shared.gateway && started.at.micros() >= self.stolen.0 + STOLEN_MICROS {
+            let (_, before) = std::mem::replace(&mut self.stolen, (started.at.micros(), self.shared.runtime.stolen()));
+            let stolen = self.stolen.1.zip(before).map_or(0, |(now, before)| now.saturating_sub(before));
+            self.machine.handle(started, Input::Stolen(Span::from_micros(stolen)));
+        }
         self.machine.handle(started, Input::Assembling(*self.shared.assembling_since.lock()));
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
             self.machine.handle(started, Input::WantSigned(self.outlets.audience.wants_signed()));
             self.outlets.audience.gather_for(self.machine.gather_period().micros());
         }
         self.shared.runtime.note(Work::Turn, commands.len());
-        commands.into_iter().for_each(|command| self.obey(started, command));
-        let now = self.shared.clocks.now();
-        let mut outputs = self.machine.poll(now);
-        // A sync takes longer than any send, so it starts first.
-        if outputs.iter().any(|output| matches!(output, Output::Sync(_))) {
-            outputs
-                .extract_if(.., |output| !matches!(output, Output::Send { .. }))
-                .for_each(|output| self.carry_out(now, output));
+        let mut polled = started;
+        for command in commands {
+            if self.shared.clocks.micros() > polled.at.micros() + LONGEST_SILENCE_MICROS {
+                polled = self.poll();
+            }
+            self.obey(polled, command);
         }
-        for output in self.send_messages(outputs) {
-            self.carry_out(now, output);
-        }
+        self.read_until = read_until;
+        self.poll();
         self.shared.metrics.turned(Duration::from_micros(self.shared.clocks.micros() - started.at.micros()));
         self.machine.deadline().micros().min(self.flush_at)
     }

@@ -110,9 +110,14 @@ impl Inbound {
         let yielding = if shared.gateway { Background } else { Lengthy };
         let [voting, checking] = [2, MAX_TRANSACTION_THREADS].map(|most| shared.runtime.cores().min(most));
         let (strangers, own) = (spec("strangers", yielding, 1, 16 * MIB, 4 * MIB, 16 << 10), shared.clone());
+        let (votes, checker) = (spec("votes", Brief, voting, 8 * MIB, MIB / 2, 32 << 10), shared.clone());
         Inbound {
             shared: shared.clone(),
-            votes: lane("votes", Brief, voting, 8 * MIB, MIB / 2, 32 << 10),
+            votes: WorkerQueue::new(shared.runtime, votes, move |batch| {
+                let count = batch.len();
+                process(&checker, batch);
+                checker.unread.lock().finish(count);
+            }),
             transactions: lane("transactions", Lengthy, checking, 96 * MIB, 32 * MIB, 64 << 10),
             // One thread each, since these are cheapest for the protocol in the order in which they came.
             log: lane("log", Lengthy, 1, 32 * MIB, 8 * MIB, 256 << 10),
@@ -154,9 +159,14 @@ impl Inbound {
         };
         let now = shared.runtime.micros();
         for portion in portions.extract_if(.., |portion| !portion.is_light() || !allowance(portion).admits(now)) {
+            let has_votes = Arc::ptr_eq(portion.lane, &self.votes);
+            if has_votes {
+                shared.unread.lock().queue(now, portion.messages.len());
+            }
             let weighed = portion.messages.into_iter().map(|(from, bytes)| (from, bytes.len(), bytes));
             let refused = portion.lane.push_all(weighed);
             if refused > 0 {
+                shared.unread.lock().finish(if has_votes { refused } else { 0 });
                 shared.metrics.overflowed_by(portion.lane.name(), refused);
             }
         }

@@ -44,6 +44,7 @@ mod sequencer;
 mod serving;
 mod shared;
 mod starvation;
+mod unread;
 mod warnings;
 mod wire;
 mod wiring;

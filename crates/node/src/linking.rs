@@ -45,7 +45,9 @@ impl LinkReader {
 
 impl Source for LinkReader {
     fn read(&mut self) {
-        let messages = self.shared.links().receive();
+        let mut links = self.shared.links();
+        let (messages, read_until) = (links.receive(), links.read_until());
+        drop(links);
         if !messages.is_empty() {
             let now = self.shared.runtime.micros();
             let each = (now - std::mem::replace(&mut self.found_at, now)).min(4 * RESTS.1) / messages.len() as u64;
@@ -53,6 +55,7 @@ impl Source for LinkReader {
             // Receipts and answers wait while the loop checks, so it does that for no longer than it would rest.
             self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * self.rest as usize / 1_000);
         }
+        self.shared.unread.lock().socket_read_until = read_until;
     }
 
     fn watch(&mut self, watch: &mut Watch) {

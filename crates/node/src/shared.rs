@@ -50,6 +50,7 @@ pub struct Shared {
     pub read_delay: AtomicU64,
     /// The slot of the last saved fragment that the node holds.
     pub held_slot: AtomicU64,
+    pub unread: Mutex<crate::unread::Unread>,
     pub unrelayed_records: Mutex<Unrelayed>,
     /// See [`Input::Assembling`].
     pub assembling_since: Mutex<Option<Moment>>,

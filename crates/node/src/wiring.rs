@@ -105,6 +105,7 @@ impl Unconnected {
             calls: Default::default(),
             read_delay: Default::default(),
             held_slot: Default::default(),
+            unread: Default::default(),
             unrelayed_records: Default::default(),
             assembling_since: Default::default(),
             unrelayed_bytes: Default::default(),

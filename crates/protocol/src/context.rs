@@ -15,6 +15,11 @@ use crate::{Delivery, Event, LedgerWord, Message, Moment, Now, Output, Span};
 /// A gateway runs many times a second, so a gap of this length is a pause.
 const PAUSE: Span = Span::from_ms(500);
 
+/// No peer is excused for longer on account of unread input, or a flood could shield a dead leader.
+const MAX_READ_DELAY: Span = Span::from_ms(250);
+/// Any turn comes about this long after the last reading. To count that would put every verdict off by a tick.
+const USUAL_READ_DELAY: Span = Span::from_ms(3);
+
 /// A ledger that works brings a block at most this much after its time.
 const BLOCK_SLACK: Span = Span::from_ms(3_000);
 /// A sound disk has ended a sync by then.
@@ -27,6 +32,8 @@ pub(crate) struct Context {
     pub unix_ms: u64,
     /// When it last did not run. What it reads soon after may have waited since then.
     pub pause: Range<Moment>,
+    /// See [`crate::Input::ReadDelay`].
+    pub read_delay: Span,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     /// Where the record that is on disk begins, once the gateway votes.
@@ -62,6 +69,7 @@ impl Context {
             authority,
             unix_ms,
             pause: now..now,
+            read_delay: Span::ZERO,
             synced_wish: Slot(0),
             synced_record_from: None,
             disk_has_stalled: false,
@@ -76,6 +84,15 @@ impl Context {
             self.pause = self.now..now.at;
         }
         (self.now, self.unix_ms) = (now.at.max(self.now), now.unix_ms);
+    }
+
+    pub fn set_read_delay(&mut self, delay: Span) {
+        self.read_delay = if delay > USUAL_READ_DELAY { delay.min(MAX_READ_DELAY) } else { Span::ZERO };
+    }
+
+    /// How long it is known to have heard nothing since `moment`. A peer's word may be among what waits unread.
+    pub fn listened_since(&self, moment: Moment) -> Span {
+        self.since(moment).saturating_sub(self.read_delay)
     }
 
     pub fn pick<T: Copy>(&mut self, among: &[T]) -> Option<T> {

@@ -57,7 +57,7 @@ pub enum Input {
     Sponsored(u64),
     /// How many bytes of the log are saved but not settled.
     Backlog(u64),
-    /// About how late the node reads what arrives, for want of a core. It fetches that much later.
+    /// About how late the node reads what arrives. A follower fetches that much later, and a gateway blames its peers so much later.
     ReadDelay(Span),
     /// When the relay saw the first shard of the oldest bundle that it still expects to complete.
     Assembling(Option<Moment>),
@@ -67,6 +67,8 @@ pub enum Input {
     RoundTrips(Vec<(GatewayId, Span)>),
     /// For how long the machine has kept the sleeping loop from waking, since the last such input.
     Stalled(Span),
+    /// For how long a hypervisor has kept the machine's mean core from running, since the last such input.
+    Stolen(Span),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.
     Peers(Vec<PublicKey>),
     /// The node is about to stop: take no new duty and no new transaction. See [`Status::safe_to_stop`].

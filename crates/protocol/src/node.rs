@@ -197,7 +197,8 @@ impl Machine for Node {
             }
             (Input::Board(board), None) => self.base.read_board_as_follower(board),
             (Input::DiskStalled(stalled), _) => self.base.ctx.disk_has_stalled = stalled,
-            (Input::ReadDelay(delay), _) => self.base.repair.read_delay = delay,
+            (Input::ReadDelay(delay), Some(_)) => self.base.ctx.set_read_delay(delay),
+            (Input::ReadDelay(delay), None) => self.base.repair.read_delay = delay,
             (Input::Assembling(since), _) => self.base.repair.assembling_since = since,
             (Input::Peers(sample), _) => self.sample = sample.into_iter().take(MAX_SAMPLE).collect(),
             (Input::Schedule(schedule), gateway) => {

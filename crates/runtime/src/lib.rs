@@ -69,6 +69,7 @@ pub trait Simulator: Sync {
     fn then(&self, rest: Box<dyn FnOnce() + Send>);
     fn in_background(&self) -> bool;
     fn waited_for_core(&self) -> Micros;
+    fn stolen(&self) -> Micros;
     fn intern(&self, bytes: Bytes) -> Bytes;
     fn note(&self, work: Work, amount: usize);
 }
@@ -141,6 +142,14 @@ impl Runtime {
         match self {
             Runtime::System { .. } => system::waited_for_core(),
             Runtime::Simulated(simulator) => Some(simulator.waited_for_core()),
+        }
+    }
+
+    /// How long a hypervisor has kept the machine's mean core from running in all, if the kernel keeps count.
+    pub fn stolen(self) -> Option<Micros> {
+        match self {
+            Runtime::System { .. } => system::stolen(),
+            Runtime::Simulated(simulator) => Some(simulator.stolen()),
         }
     }
 

@@ -124,8 +124,25 @@ pub fn waited_for_core() -> Option<Micros> {
     Some(str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse::<u64>().ok()? / 1_000)
 }
 
+pub fn stolen() -> Option<Micros> {
+    stolen_in(&std::fs::read_to_string("/proc/stat").ok()?)
+}
+
+/// The first line sums those of the cores. Its eighth number is the steal time, in hundredths of a second.
+fn stolen_in(stat: &str) -> Option<Micros> {
+    let mut lines = stat.lines().take_while(|line| line.starts_with("cpu"));
+    let hundredths: u64 = lines.next()?.split_whitespace().nth(8)?.parse().ok()?;
+    (hundredths * 10_000).checked_div(lines.count() as u64)
+}
+
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn the_steal_time_is_the_mean_of_the_cores() {
+        let stat = "cpu  1 2 3 4 5 6 7 30 9 10\ncpu0 0 0 0 0 0 0 0 10 0 0\ncpu1 1 2 3 4 5 6 7 20 9 10\nintr 5\n";
+        assert_eq!([stat, ""].map(super::stolen_in), [Some(150_000), None]);
+    }
+
     #[test]
     fn the_kernel_tells_the_wait_if_it_keeps_count() {
         let kept = std::path::Path::new("/proc/thread-self/schedstat").exists();

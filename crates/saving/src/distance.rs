@@ -34,6 +34,8 @@ pub struct Distance {
     pub shortest_tick: Span,
     /// How long its transactions have lately taken from forwarded to saved.
     pub(crate) wait: Span,
+    /// How long those that wait now have gone without one being saved.
+    pub(crate) stall: Span,
     pub(crate) loss: Loss,
     pub(crate) gateways: usize,
 }
@@ -41,8 +43,8 @@ pub struct Distance {
 impl Default for Distance {
     /// Between cities.
     fn default() -> Distance {
-        let (present_round_trip, shortest_tick, wait, loss, gateways) = Default::default();
-        Distance { round_trip: Span::from_ms(12), present_round_trip, shortest_tick, wait, loss, gateways }
+        let (present_round_trip, shortest_tick, wait, stall, loss, gateways) = Default::default();
+        Distance { round_trip: Span::from_ms(12), present_round_trip, shortest_tick, wait, stall, loss, gateways }
     }
 }
 
@@ -80,7 +82,7 @@ impl Distance {
     }
 
     fn unexplained_wait(self) -> Span {
-        self.wait.saturating_sub(LEAST_SOUND_WAIT.max(3 * self.round_trip))
+        self.wait.max(self.stall).saturating_sub(LEAST_SOUND_WAIT.max(3 * self.round_trip))
     }
 
     fn easing(self) -> Span {
@@ -99,7 +101,11 @@ impl Distance {
     /// Whether its users' waits are about what the distance explains. Only then does a sudden delay point to one machine, and not
     /// to the load.
     pub fn is_calm(self) -> bool {
-        self.wait <= CALM_MARGIN + 3 * self.round_trip
+        self.wait <= self.calm_wait()
+    }
+
+    pub(crate) fn calm_wait(self) -> Span {
+        CALM_MARGIN + 3 * self.round_trip
     }
 
     /// Whether a detour by a gateway that is this round `trip` away adds little to a wait.

@@ -68,6 +68,8 @@ pub struct Progress {
     pub closing: Option<Header>,
     /// How long none of its transactions has been saved, or the oldest has been overtaken.
     pub neglected_for: Span,
+    /// How much longer they have lately waited than the distance explains.
+    pub excess_wait: Span,
     /// How long they take to be saved at best.
     pub base_trip: Span,
     /// What its users send, and what the log takes.

@@ -111,6 +111,7 @@ impl Saving {
         Progress {
             closing: self.slots.get(chain.running()).and_then(|state| state.closing),
             neglected_for: self.outbox.neglected_for(ctx),
+            excess_wait: self.outbox.send_window.recent_trip(ctx.now).saturating_sub(ctx.distance.calm_wait()),
             base_trip: self.outbox.send_window.base_trip(),
             forwarded_bytes_per_s: self.outbox.route.bytes_per_s(ctx.now),
             log_bytes_per_s: self.logged.within(ctx.now, 1_000 * MS) as u64,

@@ -27,6 +27,7 @@ impl Saving {
 
     /// Lets held submissions go on, now that the log may have grown.
     pub fn begin_turn(&mut self, scope: &mut Scope) {
+        scope.ctx.distance.stall = self.outbox.starved_for(scope.ctx);
         self.receipts.time_saving(scope);
         self.release_held(scope);
         if scope.view.is_serving && scope.view.is_current {

@@ -152,6 +152,11 @@ impl SendWindow {
         self.last_round.mean_trip()
     }
 
+    /// The same, or none if nothing has been saved for long.
+    pub fn recent_trip(&self, now: Moment) -> Span {
+        if now.since(self.saved_at) < MEMORY { self.trip() } else { Span::ZERO }
+    }
+
     pub fn base_trip(&self) -> Span {
         self.base_trip
     }

@@ -218,7 +218,8 @@ impl Gateway {
             }
             // A leader's loop also waits for a core behind its users' work, which says nothing about its machine.
             (Input::Stalled(_), _) if self.saving.leading().is_some() => {}
-            (Input::Stalled(stalled), _) => self.self_check.woken(base.ctx.now, stalled),
+            (Input::Stalled(stalled), _) => self.self_check.stalled.add(base.ctx.now, stalled),
+            (Input::Stolen(stolen), _) => self.self_check.stolen.add(base.ctx.now, stolen),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::Kept(generations), _) => self.register.written(&mut base.ctx, generations),
             (Input::Witnessed(ids), _) => self.recall_receipts(base, ids),
@@ -348,6 +349,7 @@ impl Gateway {
         let progress = self.saving.progress(&base.ctx.saving, &base.chain);
         let health = Health {
             starved_for: progress.neglected_for,
+            excess_wait: progress.excess_wait,
             passed_over: self.passed_over,
             unfit: self.why_unfit(base),
             declines: self.why_it_declines(base),
@@ -398,7 +400,8 @@ impl Gateway {
         }
         if ticked && self.pacemaker.is_before_choice(ctx, &self.peers) {
             let log_bytes_per_s = self.saving.progress(&ctx.saving, chain).log_bytes_per_s;
-            self.self_check.judge(ctx, self.peers.usual_lateness(ctx.now), log_bytes_per_s);
+            let is_leading = ctx.leads(chain.running());
+            self.self_check.judge(ctx, self.peers.usual_lateness(ctx.now), log_bytes_per_s, is_leading);
         }
     }
 
@@ -419,8 +422,8 @@ impl Gateway {
     fn next_tick(&self, base: &Base) -> Moment {
         let calm_until = self.voter().and_then(|_| self.pacemaker.calm_until(base, &self.peers));
         let witnessing = self.saving.witness.receipts().contains_key(&base.chain.running());
-        let calm_until =
-            calm_until.map(|at| if witnessing { at.min(self.tail_prefetch.deadline(self.ticked_at)) } else { at });
+        let calm_until = calm_until
+            .map(|at| if witnessing { at.min(self.tail_prefetch.deadline(&base.ctx, self.ticked_at)) } else { at });
         calm_until.unwrap_or(Moment::START).clamp(self.ticked_at + TICK, self.ticked_at + CALM_TICK)
     }
 

@@ -14,31 +14,45 @@ const LATENESS_IN: Span = Span::from_ms(50);
 /// A gateway stutters from this lateness on, if that is two and a half times the median gateway's. The slots of such leaders
 /// took two to five times as long as others (journal/where-the-wait-goes.md).
 const STUTTER: Span = Span::from_micros(2_500);
+/// The kernel's count of stolen time is exact, so a smaller lead over the median gateway shows a slow host: this many quarters.
+const STOLEN_QUARTERS: u64 = 7;
 /// A leader sends about this many bytes for each byte of the log.
 const LEADER_BYTES_PER_BYTE: u64 = 3;
 /// A line of 160 Mbit/s is never thin, whatever users send. A full line can measure a fifth below its rate, so one of 200 is safe.
 const AMPLE_BYTES_PER_S: u64 = 20_000_000;
+
+/// A sum of lost time that fades.
+#[derive(Default)]
+pub(crate) struct LostTime {
+    sum: Span,
+    added_at: Moment,
+}
+
+impl LostTime {
+    pub fn add(&mut self, now: Moment, lost: Span) {
+        let since = now.since(std::mem::replace(&mut self.added_at, now));
+        self.sum = Span::from_micros(self.sum.micros() * MEMORY / (MEMORY + since)) + lost;
+    }
+
+    fn lateness(&self) -> Span {
+        self.sum / (MEMORY / LATENESS_IN)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct SelfCheck {
     pub probe: Probe,
     /// The probe has found the line thin since the transport met its limit.
     is_limit_confirmed: bool,
-    /// A sum that fades, as of `woken_at`.
-    stalled: Span,
-    woken_at: Moment,
+    /// See [`crate::Input::Stalled`] and [`crate::Input::Stolen`]. The first also shows what a kernel does not count.
+    pub stalled: LostTime,
+    pub stolen: LostTime,
     reason: Option<&'static str>,
 }
 
 impl SelfCheck {
-    /// See [`crate::Input::Stalled`].
-    pub fn woken(&mut self, now: Moment, stalled: Span) {
-        let since = now.since(std::mem::replace(&mut self.woken_at, now));
-        self.stalled = Span::from_micros(self.stalled.micros() * MEMORY / (MEMORY + since)) + stalled;
-    }
-
     pub fn lateness(&self) -> Span {
-        self.stalled / (MEMORY / LATENESS_IN)
+        self.stalled.lateness().max(self.stolen.lateness())
     }
 
     /// Why it declines to lead, if it does.
@@ -52,10 +66,13 @@ impl SelfCheck {
     }
 
     /// `usual_lateness` is the median gateway's. It takes more to begin declining than to go on, so that it does not waver.
-    pub fn judge(&mut self, ctx: &mut Context, usual_lateness: Span, log_bytes_per_s: u64) {
+    /// It takes most if it `is_leading`, since an early handoff costs users too.
+    pub fn judge(&mut self, ctx: &mut Context, usual_lateness: Span, log_bytes_per_s: u64, is_leading: bool) {
         let declines = self.reason.is_some();
+        let exceeds = |lost: &LostTime, bound: Span| lost.lateness() > if declines { bound * 2 / 3 } else { bound };
         let bound = STUTTER.max(usual_lateness * 5 / 2);
-        let stutters = self.lateness() > if declines { bound * 2 / 3 } else { bound };
+        let stolen_bound = if is_leading { bound + STUTTER } else { STUTTER.max(usual_lateness * STOLEN_QUARTERS / 4) };
+        let stutters = exceeds(&self.stalled, bound) || exceeds(&self.stolen, stolen_bound);
         let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
         // A line that is spared from its first cut on may never run full again, so the transport never gets sure of it.
         let limit = ctx.saving.uplink.limit_bytes_per_s;

@@ -21,8 +21,9 @@ const SILENCE_MARGIN: Span = Span::from_ms(35);
 /// A leader that speaks again after too long a silence stays suspect for this long. One whose line drops most of what it sends
 /// falls silent to each gateway at another time, so a quorum would never agree.
 const SUSPICION: Span = Span::from_ms(250);
-/// On lines that are full, a sound leader's first fragments can hold its signs of life up for about this long.
-const FULL_QUEUE: Span = Span::from_ms(100);
+/// A leader's signs of life stand in the same queues as users' transactions, at full lines or busy processors. So it may be silent for
+/// longer by half of what those wait beyond their distance, up to this.
+const MOST_QUEUEING: Span = Span::from_ms(250);
 /// A silence is remembered for between one and two of these.
 const MEMORY: Span = Span::from_ms(3_000);
 /// A newly saved fragment shows that its leader was alive about this long before.
@@ -48,6 +49,8 @@ const WAKING: Span = Span::from_ms(30);
 pub(crate) struct Health {
     /// How long its transactions have gone without one being saved.
     pub starved_for: Span,
+    /// How much longer they have lately waited than the distance explains.
+    pub excess_wait: Span,
     /// The running leader has passed over a transaction that it could order.
     pub passed_over: bool,
     /// Why it could not lead or witness.
@@ -105,8 +108,10 @@ pub(crate) struct Detector {
     /// The last sign of life from whoever must extend the log next.
     alive_at: Moment,
     silences: Silences,
-    /// How long signs of life can be held up: by one large message on a narrow line, a full line, or a handoff on very long links.
+    /// How long signs of life can be held up: by one large message on a narrow line, or a handoff on very long links.
     crossing: Span,
+    /// And by queues.
+    queueing: Span,
     backoff: u32,
     /// It has sealed for a takeover since the last clean handoff.
     has_attempted: bool,
@@ -147,9 +152,7 @@ impl Detector {
             self.suspected_until = Moment::START;
         }
         self.inclusion.observe(ctx, chain.best().header.ledger_height);
-        let uplink = &ctx.saving.uplink;
-        let crossing = if uplink.is_tight() && !uplink.is_narrow() { FULL_QUEUE } else { uplink.crossing() };
-        self.crossing = crossing + 3 * ctx.saving.distance.excess();
+        self.crossing = ctx.saving.uplink.crossing() + 3 * ctx.saving.distance.excess();
         self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > STRUGGLING_AFTER;
         // A successor that waits for a closing says nothing about the leader that owes it.
         let alive_at = if chain.best().header.closing {
@@ -164,7 +167,7 @@ impl Detector {
             let was_steady = self.backoff == 0
                 && ctx.saving.distance.is_calm()
                 && self.silences.limit() < LEAST_SILENCE + SILENCE_MARGIN;
-            if is_fresh && ctx.now >= self.silent_at() && was_steady && ctx.since(self.polled_at) < DOZE {
+            if is_fresh && ctx.now >= self.silent_at(ctx) && was_steady && ctx.since(self.polled_at) < DOZE {
                 self.suspected_until = ctx.now + SUSPICION;
             }
             // A longer one was a fault, which no patience should cover.
@@ -205,15 +208,16 @@ impl Detector {
         self.patience().max(2 * ctx.saving.uplink.slack()) + GRACE + TAKEOVER_TRIPS * ctx.saving.distance.excess()
     }
 
-    fn silent_at(&self) -> Moment {
+    fn silent_at(&self, ctx: &Context) -> Moment {
         // Leaders that fall silent one after another are more likely starved than dead.
         let least = if self.is_struggling() { self.patience() / 2 } else { Span::ZERO };
-        (self.alive_at + (self.silences.limit() + self.crossing).max(least)).max(self.woke_at + WAKING)
+        let limit = (self.silences.limit() + self.crossing + self.queueing).max(least);
+        (self.alive_at + limit + ctx.read_delay).max(self.woke_at + WAKING)
     }
 
     /// When to look again, unless something more is heard.
-    pub fn deadline(&self) -> Moment {
-        self.silent_at()
+    pub fn deadline(&self, ctx: &Context) -> Moment {
+        self.silent_at(ctx)
     }
 
     /// Notes that this gateway is running. A stop that was already seen stays one, so that a gateway which only ever runs
@@ -224,6 +228,10 @@ impl Detector {
         }
     }
 
+    pub fn allow_for_queues(&mut self, health: &Health) {
+        self.queueing = MOST_QUEUEING.min(health.excess_wait / 2);
+    }
+
     /// The running slot's time is over, and it has a successor.
     pub fn expect_closing(&mut self, ctx: &Context) {
         self.overdue_since.get_or_insert(ctx.now);
@@ -231,18 +239,18 @@ impl Detector {
 
     /// Why the running slot can save nothing more that users could rely on, if so.
     pub fn death(&self, Base { ctx, chain, evidence, .. }: &Base) -> Option<&'static str> {
-        if ctx.now >= self.silent_at() {
+        if ctx.now >= self.silent_at(ctx) {
             Some("its leader is silent")
         } else if ctx.leader(self.running).is_some_and(|leader| evidence.is_convicted(leader)) {
             Some("its leader is convicted")
         } else {
-            (ctx.since(chain.progress_at) > self.stall_limit(ctx)).then_some("saving has stopped")
+            (ctx.listened_since(chain.progress_at) > self.stall_limit(ctx)).then_some("saving has stopped")
         }
     }
 
     /// Why another leader should take over from one that still saves, if any can.
     pub fn complaint(&self, ctx: &Context, health: &Health) -> Option<&'static str> {
-        let limit = self.stall_limit(ctx);
+        let limit = self.stall_limit(ctx) + ctx.read_delay;
         // After failed takeovers, a leader needs a few trips more to serve every gateway's backlog.
         let serving_limit = if self.is_struggling { limit + GRACE } else { limit };
         if health.passed_over {
@@ -295,10 +303,10 @@ impl Detector {
     /// The last slot whose takeover has had its time. The word of those on duty in the present attempt comes `lag` late.
     pub fn passed(&mut self, ctx: &Context, lag: Span, signed_off: bool) -> Slot {
         if let Some(Attempt { slot, since }) = self.attempt {
-            let is_heard = self.successor.slot >= slot && ctx.since(self.successor.at) < self.patience();
+            let is_heard = self.successor.slot >= slot && ctx.listened_since(self.successor.at) < self.patience();
             let (first_word, stall_limit) = (FIRST_WORD_LEGS * lag + FIRST_WORD_MARGIN, self.stall_limit(ctx));
             let limit = if is_heard { stall_limit } else { first_word.clamp(self.patience(), stall_limit) };
-            if ctx.since(since) > limit + if signed_off { CONTESTED_WAIT } else { Span::ZERO } {
+            if ctx.listened_since(since) > limit + if signed_off { CONTESTED_WAIT } else { Span::ZERO } {
                 self.passed = slot;
             }
         }

@@ -51,7 +51,8 @@ impl Isolation {
         let misses_quorum = |stall: &Stall, set: &Epoch| {
             let since = stall.began_at.max(ctx.now.saturating_sub(ALIVE_FOR));
             let heard = peers.heard_since(since).filter(|(id, _)| set.member(*id).is_some());
-            let has_waited = || ctx.since(stall.noticed_at) > detector.answer_time() + self.distance(peers, set);
+            let has_waited =
+                || ctx.listened_since(stall.noticed_at) > detector.answer_time() + self.distance(peers, set);
             heard.count() < set.quorum() && has_waited()
         };
         let stall = self.stall.as_ref().filter(|_| is_dead).zip(ctx.schedule.epoch(chain.running()).ok());

@@ -55,9 +55,12 @@ impl LivenessRound {
         self.round_since.is_some()
     }
 
-    /// Whether a wish from that time is too old to answer the present round. In an alert everyone speaks often anyway.
+    /// Whether a wish from that time is too old to answer the present round. An alert has a further one with each retry.
     pub fn is_unanswered_by(&self, spoke_at: Moment) -> bool {
-        self.alert_since.is_none() && self.round_since.is_some_and(|since| spoke_at + CALM_SLACK < since)
+        match self.alert_since {
+            None => self.round_since.is_some_and(|since| spoke_at + CALM_SLACK < since),
+            Some(_) => spoke_at + SPREAD / 2 < self.retried_at,
+        }
     }
 
     fn slack(&self) -> Span {
@@ -86,7 +89,10 @@ impl LivenessRound {
     /// A gateway whose word usually comes `lag` late, and that has not been heard from since this time, is taken for dead.
     pub fn dead_before(&self, ctx: &Context, patience: Span, lag: Span) -> Moment {
         let time = LAST_CALL + patience / 12 + self.slack() + lag;
-        if self.quorum_since.is_some_and(|since| ctx.since(since) > time) {
+        // A slot that is passed over is used up, and retries come when words are slow. So theirs get half an attempt's time.
+        if self.retried_at > Moment::START && ctx.listened_since(self.retried_at) > time.max(patience / 2 + lag) {
+            self.fresh_since(ctx, patience)
+        } else if self.quorum_since.is_some_and(|since| ctx.listened_since(since) > time) {
             self.answered_since(ctx, patience)
         } else {
             ctx.now.saturating_sub(ALIVE_FOR)

@@ -43,6 +43,8 @@ const ARMING_LEAD_MS: u64 = 450;
 const LAST_WISH_LEAD_MS: u64 = 410;
 /// What a gateway says this long before the end reaches the others before any of them wishes.
 const SETTLED_LEAD_MS: u64 = LAST_WISH_LEAD_MS + STAGGER_MS + 50;
+/// Gateways that start together keep arriving. After a lull of this length, those that are still missing are passed over.
+const LULL: Span = Span::from_ms(400);
 /// Lost turns are looked for this far back. The whole chain has stood still through a longer gap, which can last years.
 const REPORTED_SLOTS: u64 = 64;
 
@@ -95,7 +97,7 @@ impl Pacemaker {
             && !chain.best().header.closing;
         let until_wish_ms = peers.left_ms(ctx, self.running).saturating_sub(own_lead_ms(ctx));
         let wish_at = (is_calm && until_wish_ms > 0).then_some(ctx.now + until_wish_ms * MS)?;
-        Some(wish_at.min(self.detector.deadline()).min(self.speak.next(PRESENCE_EVERY)))
+        Some(wish_at.min(self.detector.deadline(ctx)).min(self.speak.next(PRESENCE_EVERY)))
     }
 
     /// A gateway that has been heard from since this time is surely up.
@@ -146,6 +148,7 @@ impl Pacemaker {
     }
 
     fn detect(&mut self, base: &mut Base, peers: &PeerTable, voter: &Voter, health: &Health) {
+        self.detector.allow_for_queues(health);
         self.detector.wake(&base.ctx, self.is_dead);
         let is_sat_out = ahead::is_sat_out(&base.ctx, peers, self.running, self.detector.age(&base.ctx));
         let death = self.detector.death(base);
@@ -201,7 +204,7 @@ impl Pacemaker {
             is_declined: self.declined,
             attempted: self.detector.attempted(),
             passed: self.detector.passed(ctx, lag, self.running < voter.votes().signed_off_below),
-            is_starting: ctx.since(started_at) <= ALIVE_FOR / 2,
+            is_starting: ctx.since(started_at) <= ALIVE_FOR / 2 && ctx.since(peers.arrival_at.max(started_at)) <= LULL,
             dead_before: &|lag| self.liveness_round.dead_before(ctx, self.detector.patience(), lag),
         };
         succession.wishes()

@@ -64,6 +64,8 @@ pub(crate) struct PeerTable {
     starting: BTreeMap<GatewayId, Moment>,
     /// What each of those has last said of itself, and when.
     starts: BTreeMap<GatewayId, (Start, Moment)>,
+    /// When it last heard a gateway that had been away, or that is starting.
+    pub arrival_at: Moment,
     clock: Clock,
     /// No peer has wished for a later slot. It spares most turns a look at them all.
     highest_wish: Slot,
@@ -93,6 +95,9 @@ impl PeerTable {
         }
         self.starting.remove(&from);
         self.starts.remove(&from);
+        if old.is_none_or(|old| old.restarted) {
+            self.arrival_at = ctx.now;
+        }
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
         self.highest_wish = self.highest_wish.max(presence.wish);
@@ -113,6 +118,7 @@ impl PeerTable {
     pub fn hear_restart(&mut self, ctx: &Context, gateway: GatewayId) {
         self.peers.entry(gateway).and_modify(|peer| peer.restarted = true);
         self.starting.insert(gateway, ctx.now);
+        self.arrival_at = ctx.now;
     }
 
     pub fn hear_start(&mut self, ctx: &Context, gateway: GatewayId, start: Start) {

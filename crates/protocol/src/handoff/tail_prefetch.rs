@@ -44,15 +44,15 @@ impl TailPrefetch {
     }
 
     /// When a witness of the running slot should look whether its leader has fallen silent.
-    pub fn deadline(&self, looked_at: Moment) -> Moment {
-        Some(self.leader_heard_at + SILENCE).filter(|at| *at > looked_at).unwrap_or(Moment::NEVER)
+    pub fn deadline(&self, ctx: &Context, looked_at: Moment) -> Moment {
+        Some(self.leader_heard_at + SILENCE + ctx.read_delay).filter(|at| *at > looked_at).unwrap_or(Moment::NEVER)
     }
 
     /// As a witness whose last receipt was for `tip`. `wish` is the slot that it wants next, if that is above it.
     /// A slot that `is_dead` is about to be sealed, even if its leader is heard.
     pub fn tell(&mut self, base: &mut Base, peers: &PeerTable, tip: FragmentId, wish: Slot, is_dead: bool) {
         let Base { ctx, chain, repair, .. } = base;
-        if !(is_dead || ctx.since(self.leader_heard_at) >= SILENCE) || chain.best().header.closing {
+        if !(is_dead || ctx.listened_since(self.leader_heard_at) >= SILENCE) || chain.best().header.closing {
             return;
         }
         let (first, since) = (wish.max(tip.position.slot + 1), ctx.now.saturating_sub(ALIVE_FOR));

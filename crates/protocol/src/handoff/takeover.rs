@@ -99,8 +99,10 @@ impl Candidate {
     /// The slot that it could open but for fragments, last seals or the ledger's list. With `closing_due`, the
     /// fragments of a clean handoff count.
     pub fn fetching_for(&self, running: Slot, closing_due: bool) -> Option<Slot> {
-        let patient =
-            self.patient_since.is_some_and(|(slot, _)| slot == self.armed) || self.listing.is_needed_for(self.armed);
+        // Most slots are armed by a bare quorum a moment before a wide one, long before anybody listens for their leaders.
+        let awaits_list =
+            self.listing.is_needed_for(self.armed) && self.seals.values().any(|seal| seal.slot == self.armed);
+        let patient = self.patient_since.is_some_and(|(slot, _)| slot == self.armed) || awaits_list;
         (self.is_due(running) && (closing_due || patient || !self.wanted.is_empty())).then_some(self.armed)
     }
 

@@ -376,6 +376,9 @@ impl Host {
                 self.adjust_process(now);
                 let mean = THEFT as f64 * if self.is_stolen { 1.0 } else { (1.0 - share) / share };
                 let length = mean * self.rng.sample::<f64, _>(Exp1);
+                if let Some(process) = self.process.as_mut().filter(|_| self.is_stolen) {
+                    process.processor.stolen += length as Nanos;
+                }
                 self.schedule(now + length as Nanos, event);
             }
             Event::Start | Event::SpellEnds(_) => {}

@@ -91,6 +91,8 @@ pub struct Processor {
     started_at: Nanos,
     frozen: bool,
     pub clock_error_ms: i64,
+    /// The time for which the machine has stood still for other guests.
+    pub stolen: Nanos,
     /// The time that the node has had of all cores together.
     pub busy: Nanos,
     /// The time for which its threads have run or waited for a core.
@@ -113,6 +115,7 @@ impl Processor {
             started_at: now,
             frozen: false,
             clock_error_ms: 0,
+            stolen: 0,
             busy: 0,
             runnable: 0,
         }
@@ -265,6 +268,7 @@ impl Processor {
             clock_error_ms: self.clock_error_ms,
             priority: None,
             waited_for_core: 0,
+            stolen: self.stolen,
             threads: self.places.len(),
         }
     }

@@ -89,6 +89,7 @@ pub struct Circumstances {
     /// `None` for code that no thread of the node runs.
     pub priority: Option<Priority>,
     pub waited_for_core: Nanos,
+    pub stolen: Nanos,
     /// How many threads the process has started.
     pub threads: usize,
 }
@@ -237,6 +238,11 @@ impl Simulator for Imagined {
 
     fn in_background(&self) -> bool {
         circumstances().priority == Some(Priority::Background)
+    }
+
+    fn stolen(&self) -> Micros {
+        // Like the kernel's count, which is in hundredths of a second for four cores.
+        circumstances().stolen / 2_500_000 * 2_500
     }
 
     fn waited_for_core(&self) -> Micros {

@@ -44,16 +44,14 @@ fn the_dead_are_benched_by_gateways_that_have_just_started_or_woken() {
     }
 }
 
-/// Expected to fail. For their first 1.2 s, gateways choose among the next three slots only. In seed 2 all those have dead leaders.
+/// While gateways keep arriving, they choose among the next three slots only. In seed 2 all those have dead leaders.
 #[test]
-#[should_panic = "longest_gap_ms"]
 fn gateways_that_have_just_started_pass_over_three_dead_leaders_at_once() {
     bears_four_more_deaths(11_000, 2_000, |seed| zone_down(seed).with(9_200, All, PowerLoss, Some(700)));
 }
 
-/// Expected to fail. The same seed, where the four that die leave slots 9 to 12 unable to run. Each is tried all the same.
+/// The same seed, where the four that die leave slots 9 to 12 unable to run.
 #[test]
-#[should_panic = "saving has paused"]
 fn a_long_takeover_tries_no_slot_that_needs_those_who_have_died_during_it() {
     let outcomes = each_seed(1, |_| {
         let plan = zone_down(2).with(9_200, All, PowerLoss, Some(700));

@@ -157,9 +157,9 @@ fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
     let mut declines_after = |stalled_ms: &[u64], usual_ms| {
         for stalled in stalled_ms {
             now += 50 * MS;
-            self_check.woken(now, *stalled * MS);
+            self_check.stalled.add(now, *stalled * MS);
         }
-        self_check.judge(ctx, Span::from_ms(usual_ms), 0);
+        self_check.judge(ctx, Span::from_ms(usual_ms), 0, false);
         self_check.reason().is_some()
     };
     let stutter = [0, 16, 0, 0, 10].repeat(8);
@@ -171,13 +171,36 @@ fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
     assert!(!declines_after(&[0; 40], 0));
 }
 
+/// The median gateway's host takes 7% of its time.
+#[test]
+fn a_gateway_on_a_crowded_host_declines_its_turn_sooner_than_it_ends_one() {
+    for (percent, is_leading, declines) in [(10, false, false), (14, false, true), (14, true, false), (25, true, true)]
+    {
+        let (mut self_check, mut rig) = (SelfCheck::default(), Rig::starting());
+        (0..40).for_each(|tenths| self_check.stolen.add(Moment::from_ms(100 * tenths), percent * MS));
+        self_check.judge(&mut rig.base.ctx, Span::from_micros(3_500), 0, is_leading);
+        assert_eq!(self_check.reason().is_some(), declines, "{percent}%, {is_leading}");
+    }
+}
+
+#[test]
+fn unread_input_puts_off_the_verdict_on_a_silent_leader_but_a_flood_does_not_shield_it() {
+    for (delay_ms, verdict_ms) in [(0, 70), (100, 170), (5_000, 320)] {
+        let mut rig = Rig::starting();
+        rig.live(START_MS..2_205, |_, said| said, |_| true);
+        rig.base.ctx.set_read_delay(delay_ms * MS);
+        assert!(!gives_up(&rig.live(2_205..2_190 + verdict_ms, |_, said| said, |_| false)), "{delay_ms}");
+        assert!(gives_up(&rig.live(2_190 + verdict_ms..2_220 + verdict_ms, |_, said| said, |_| false)), "{delay_ms}");
+    }
+}
+
 #[test]
 fn no_load_makes_an_ample_line_thin() {
     let ctx = &mut Rig::starting().base.ctx;
     for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (160, 10_000, false)] {
         let mut self_check = SelfCheck::default();
         ctx.saving.uplink.bytes_per_s = Some(line_mbit_s * 125_000);
-        self_check.judge(ctx, Span::ZERO, log_mbit_s * 125_000);
+        self_check.judge(ctx, Span::ZERO, log_mbit_s * 125_000, false);
         assert_eq!(self_check.reason().is_some(), declines, "{log_mbit_s} Mbit/s on a line of {line_mbit_s}");
     }
 }
