@@ -186,6 +186,7 @@ impl Driver {
             Command::Input(Input::Synced(number)) if number < self.sync_base => {}
             Command::Input(Input::Synced(number)) => self.machine.handle(now, Input::Synced(number - self.sync_base)),
             Command::Input(input) => {
+                if let Input::Message(c) = &input { tidewater_protocol::tk::line(|| format!("{} {} R {} {} {}", now.at.micros(), self.shared.schedule().id_of(&self.shared.me).unwrap_or(99), self.shared.schedule().id_of(&c.sender()).unwrap_or(99), borsh::object_length(c.message()).unwrap(), tidewater_protocol::tk::describe(c.message()))); } // TK
                 if let Input::Message(checked) = &input
                     && let Message::Log(answer) = checked.message()
                 {
@@ -320,6 +321,7 @@ impl Driver {
             self.machine.handle(now, Input::ReadDelay(delay));
         }
         let mut outputs = self.machine.poll(now);
+        for o in &outputs { match o { Output::Send { to, message, delivery } => tidewater_protocol::tk::line(|| format!("{} {} S {} {} {} {delivery:?}", now.at.micros(), self.shared.schedule().id_of(&self.shared.me).unwrap_or(99), to.len(), borsh::object_length(message).unwrap(), tidewater_protocol::tk::describe(message))), Output::Event(Event::Stage {..}) => {}, Output::Event(e) => tidewater_protocol::tk::line(|| format!("{} {} E {e:?}", now.at.micros(), self.shared.schedule().id_of(&self.shared.me).unwrap_or(99))), _ => {} } } // TK
         // A sync takes longer than any send, so it starts first.
         if outputs.iter().any(|output| matches!(output, Output::Sync(_))) {
             outputs
@@ -408,7 +410,7 @@ impl Turns for Driver {
         self.shared.runtime.note(Work::Turn, commands.len());
         let mut polled = started;
         for command in commands {
-            if self.shared.clocks.micros() > polled.at.micros() + LONGEST_SILENCE_MICROS {
+            if self.shared.clocks.micros() > polled.at.micros() + LONGEST_SILENCE_MICROS && !tidewater_protocol::tk::on("nosplit") {
                 polled = self.poll();
             }
             self.obey(polled, command);

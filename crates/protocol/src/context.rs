@@ -87,7 +87,7 @@ impl Context {
     }
 
     pub fn set_read_delay(&mut self, delay: Span) {
-        self.read_delay = if delay > USUAL_READ_DELAY { delay.min(MAX_READ_DELAY) } else { Span::ZERO };
+        self.read_delay = if delay > USUAL_READ_DELAY && !crate::tk::on("noread") { delay.min(MAX_READ_DELAY) } else { Span::ZERO };
     }
 
     /// How long it is known to have heard nothing since `moment`. A peer's word may be among what waits unread.

@@ -13,6 +13,7 @@ mod node;
 mod recovery;
 mod sync;
 mod unready;
+pub use tidewater_saving::tk; // TK
 
 pub use gateway::attendance::{Attendance, Attendee, Condition, Remedy};
 pub use io::{Config, Input, LedgerWord, Machine, Now, Status};

@@ -31,6 +31,7 @@ mod slots;
 #[cfg(test)]
 mod tests;
 mod uplink;
+pub mod tk; // TK
 mod window;
 mod witness;
 

@@ -27,7 +27,7 @@ impl Saving {
 
     /// Lets held submissions go on, now that the log may have grown.
     pub fn begin_turn(&mut self, scope: &mut Scope) {
-        scope.ctx.distance.stall = self.outbox.starved_for(scope.ctx);
+        if !crate::tk::on("nostall") { scope.ctx.distance.stall = self.outbox.starved_for(scope.ctx); }
         self.receipts.time_saving(scope);
         self.release_held(scope);
         if scope.view.is_serving && scope.view.is_current {
@@ -98,8 +98,8 @@ impl Saving {
         let running = chain.running();
         let closed = chain.best().header.closing || permit.sealed() > running;
         let left_ms = ctx.schedule.genesis().slot_start_ms(running + 1).saturating_sub(view.clock_ms);
-        let ending = left_ms <= DOUBLE_FORWARD_MS || ctx.leader(running).is_some_and(|leader| peers.is_weak(leader));
-        let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2 || ctx.since(chain.progress_at) > STALLED_AFTER;
+        let ending = left_ms <= crate::tk::val("dbl", DOUBLE_FORWARD_MS) || ctx.leader(running).is_some_and(|leader| peers.is_weak(leader));
+        let leaving = closed || left_ms <= crate::tk::val("leave", 15) || ctx.since(chain.progress_at) > STALLED_AFTER;
         let next = Some(permit.bound()).filter(|next| *next > running && (closed || ending) && !holds_back);
         let is_open = !(chain.best().header.closing || is_abandoned);
         self.outbox.sealed = permit.sealed();

@@ -219,6 +219,7 @@ impl Gateway {
             // A leader's loop also waits for a core behind its users' work, which says nothing about its machine.
             (Input::Stalled(_), _) if self.saving.leading().is_some() => {}
             (Input::Stalled(stalled), _) => self.self_check.stalled.add(base.ctx.now, stalled),
+            (Input::Stolen(_), _) if crate::tk::on("nosteal") => {}
             (Input::Stolen(stolen), _) => self.self_check.stolen.add(base.ctx.now, stolen),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::Kept(generations), _) => self.register.written(&mut base.ctx, generations),

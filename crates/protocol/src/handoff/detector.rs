@@ -95,7 +95,7 @@ impl Silences {
     }
 
     fn limit(&self) -> Span {
-        (self.earlier.max(self.current) + SILENCE_MARGIN).clamp(LEAST_SILENCE, MOST_SILENCE)
+        (self.earlier.max(self.current) + Span::from_ms(crate::tk::val("margin", 35))).clamp(Span::from_ms(crate::tk::val("sil", 70)), MOST_SILENCE)
     }
 }
 
@@ -229,7 +229,7 @@ impl Detector {
     }
 
     pub fn allow_for_queues(&mut self, health: &Health) {
-        self.queueing = MOST_QUEUEING.min(health.excess_wait / 2);
+        self.queueing = if crate::tk::on("noqueue") { Span::ZERO } else { MOST_QUEUEING.min(health.excess_wait / 2) };
     }
 
     /// The running slot's time is over, and it has a successor.

@@ -109,7 +109,7 @@ impl Leader {
                 }
                 tail.push(&link.fragment);
             }
-            if !ctx.uplink.is_narrow() {
+            if !ctx.uplink.is_narrow() && !crate::tk::on("notail") {
                 ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(segment(chain, tail.into_iter().rev())));
             }
         } else {

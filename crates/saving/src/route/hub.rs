@@ -78,7 +78,7 @@ impl Hub {
         let mut due = self.held.extract_if(.., |held| held.due_at <= now).map(|held| held.batch).peekable();
         while due.peek().is_some() {
             let (mut batches, mut bytes) = (Vec::new(), 0);
-            while let Some(batch) = due.next_if(|batch| bytes + batch.size() <= MAX_BATCH_BYTES) {
+            while let Some(batch) = due.next_if(|batch| bytes == 0 || bytes + batch.size() <= (crate::tk::val("pool", 256) as usize * 1024).min(MAX_BATCH_BYTES)) {
                 bytes += batch.size();
                 batches.push(batch);
             }

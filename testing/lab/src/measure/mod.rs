@@ -118,6 +118,7 @@ impl SecondTally {
 impl Tally {
     pub fn new(record: &Record, log: &Log, settlement: &Growth, scenario: &Scenario) -> Tally {
         let (handoffs, measured) = (handoffs(record), &scenario.measured());
+        if let Ok(p) = std::env::var("TKW") { std::fs::write(p, record.sent.iter().filter(|s| s.offer.is_timed()).flat_map(|s| [s.offer.due_us as u32, s.wait_us().unwrap_or(10_000_000) as u32, s.offer.gateway as u32]).flat_map(u32::to_le_bytes).collect::<Vec<u8>>()).unwrap(); tidewater_protocol::tk::flush(); if std::env::var("TKQ").is_ok() { std::process::exit(0) } } // TK
         let tally_group = |group: &[Sent]| {
             let mut tally = Tally::default();
             group.iter().for_each(|sent| tally.weigh(sent, scenario));

@@ -110,6 +110,7 @@ impl Simulation {
         until_ready(&layout, &mut world)?;
         let warmup = scenario.measured().start * 1_000;
         let origin = (world.now() + warmup + 1).next_multiple_of(SLOT_MS * MS) - warmup;
+        eprintln!("ORIGIN {} {:?}", origin / 1000, scenario.measured()); // TK
         let mut signer = Signer::new(scenario, draw.offers.len());
         signer.scheme = Some(&Checksum);
         let simulation = Simulation {

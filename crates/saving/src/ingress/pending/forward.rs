@@ -107,7 +107,7 @@ impl Outbox {
             return;
         }
         let is_taking_over = self.sealed > self.running;
-        let least_period = if is_taking_over { ctx.distance.round_trip.min(MAX_TAKEOVER_PERIOD) } else { Span::ZERO };
+        let least_period = if is_taking_over { ctx.distance.round_trip.min(MAX_TAKEOVER_PERIOD).min(Span::from_ms(crate::tk::val("slow", 12))) } else { Span::ZERO };
         // A driver gathers for a whole period, and what it brings must not wait a moment more.
         let flush_at = self.flushed_at + least_period.max(self.route.batch_period(ctx) * 3 / 4);
         for slot in running.into_iter().chain(next) {
