@@ -24,6 +24,8 @@ const SUSPICION: Span = Span::from_ms(250);
 /// A leader's signs of life stand in the same queues as users' transactions, at full lines or busy processors. So it may be silent for
 /// longer by half of what those wait beyond their distance, up to this.
 const MOST_QUEUEING: Span = Span::from_ms(250);
+/// A handoff may take longer by so many times that.
+const HANDOFF_QUEUES: u64 = 6;
 /// A silence is remembered for between one and two of these.
 const MEMORY: Span = Span::from_ms(3_000);
 /// A newly saved fragment shows that its leader was alive about this long before.
@@ -46,6 +48,7 @@ const DOZE: Span = Span::from_ms(75);
 const WAKING: Span = Span::from_ms(30);
 
 /// What the rest of the gateway tells the detector and the pacemaker.
+#[derive(Default)]
 pub(crate) struct Health {
     /// How long its transactions have gone without one being saved.
     pub starved_for: Span,
@@ -262,6 +265,8 @@ impl Detector {
         } else if health.starved_for.min(self.age(ctx)) > serving_limit {
             Some("transactions are not being ordered")
         } else {
+            // The closing, the tail and the opening each stand in the queues in turn.
+            let limit = limit + HANDOFF_QUEUES * self.queueing;
             self.overdue_since.is_some_and(|since| ctx.since(since) > limit).then_some("its time is over")
         }
     }

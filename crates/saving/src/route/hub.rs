@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_messages::{MAX_BATCH_BYTES, Message, Output, PooledBatch};
+use tidewater_messages::{Message, Output, PooledBatch};
 use tidewater_rules::{Duty, GatewayId, Slot, encode};
 use tidewater_time::{Moment, RateLimiter, Span};
 
@@ -14,6 +14,8 @@ use crate::Context;
 
 /// A first hub whose receipts keep coming gets this many times the usual patience.
 const MOST_PATIENCES: u64 = 4;
+/// A backlog leaves in pools of this size. The line would not afford the copies of a larger one, and the leader would inline it.
+const FULL_POOL_BYTES: usize = 64 << 10;
 /// A gateway may be this far ahead of its rate. An honest one is, when a hub that has stood still reads its batches together.
 const MAX_DEBT: Span = Span::from_ms(400);
 
@@ -78,7 +80,7 @@ impl Hub {
         let mut due = self.held.extract_if(.., |held| held.due_at <= now).map(|held| held.batch).peekable();
         while due.peek().is_some() {
             let (mut batches, mut bytes) = (Vec::new(), 0);
-            while let Some(batch) = due.next_if(|batch| bytes + batch.size() <= MAX_BATCH_BYTES) {
+            while let Some(batch) = due.next_if(|batch| bytes == 0 || bytes + batch.size() <= FULL_POOL_BYTES) {
                 bytes += batch.size();
                 batches.push(batch);
             }

@@ -33,6 +33,19 @@ fn batches_are_a_round_trip_apart_during_a_takeover() {
 }
 
 #[test]
+fn a_stall_strains_a_large_set_before_any_long_wait_has_ended() {
+    let mut rig = Rig::among(64);
+    rig.base.ctx.saving.follow_network(NetEstimate::default(), 64);
+    rig.saving.outbox.push(&rig.base.ctx.saving, CLIENT, None, rig.transactions(1, 0).remove(0));
+    let is_strained = [20, 40].map(|ms| {
+        rig.base.ctx.now += ms * MS;
+        rig.poll();
+        rig.base.ctx.saving.distance.is_strained()
+    });
+    assert_eq!(is_strained, [false, true]);
+}
+
+#[test]
 fn a_witness_waits_for_an_opening_that_a_later_fragment_has_overtaken() {
     let mut rig = Rig::voting();
     let (opening, _) = rig.saved(&rig.base.chain.held().header, &[]);

@@ -195,6 +195,25 @@ fn unread_input_puts_off_the_verdict_on_a_silent_leader_but_a_flood_does_not_shi
 }
 
 #[test]
+fn long_waits_give_a_leader_more_time_to_be_heard_and_to_hand_over_up_to_a_limit() {
+    use crate::handoff::detector::Detector;
+    for (excess_ms, silent_ms, overdue_ms) in [(0, 70, 725), (200, 170, 1_325), (60_000, 320, 2_225)] {
+        let (mut base, mut detector) = (Rig::starting().base, Detector::default());
+        let health = Health { excess_wait: excess_ms * MS, ..Health::default() };
+        base.ctx.now = Moment::from_ms(START_MS);
+        detector.observe(&base.ctx, &base.chain);
+        detector.allow_for_queues(&health);
+        detector.expect_closing(&base.ctx);
+        assert_eq!(detector.deadline(&base.ctx), Moment::from_ms(START_MS + silent_ms));
+        let complaints = [overdue_ms, overdue_ms + 1].map(|ms| {
+            base.ctx.now = Moment::from_ms(START_MS + ms);
+            detector.complaint(&base.ctx, &health)
+        });
+        assert_eq!(complaints, [None, Some("its time is over")]);
+    }
+}
+
+#[test]
 fn no_load_makes_an_ample_line_thin() {
     let ctx = &mut Rig::starting().base.ctx;
     for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (160, 10_000, false)] {
