@@ -39,6 +39,8 @@ const BACKLOG_MICROS: u64 = 50_000;
 const SURVEY_MICROS: u64 = 500_000;
 /// And of the time that its machine has lost to other guests.
 const STOLEN_MICROS: u64 = 200_000;
+/// More counts as this, so that one pause of a sound host ends no turn.
+const MOST_STOLEN: Span = Span::from_ms(45);
 /// A turn that has taken this long sends what is due before it reads on, or a leader with a backlog would seem dead.
 const LONGEST_SILENCE_MICROS: u64 = 10_000;
 const MAX_UNPUBLISHED_BYTES: usize = 32 << 20;
@@ -398,7 +400,7 @@ impl Turns for Driver {
         if self.shared.gateway && started.at.micros() >= self.stolen.0 + STOLEN_MICROS {
             let (_, before) = std::mem::replace(&mut self.stolen, (started.at.micros(), self.shared.runtime.stolen()));
             let stolen = self.stolen.1.zip(before).map_or(0, |(now, before)| now.saturating_sub(before));
-            self.machine.handle(started, Input::Stolen(Span::from_micros(stolen)));
+            self.machine.handle(started, Input::Stolen(MOST_STOLEN.min(Span::from_micros(stolen))));
         }
         self.machine.handle(started, Input::Assembling(*self.shared.assembling_since.lock()));
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {

@@ -422,8 +422,8 @@ impl Gateway {
     fn next_tick(&self, base: &Base) -> Moment {
         let calm_until = self.voter().and_then(|_| self.pacemaker.calm_until(base, &self.peers));
         let witnessing = self.saving.witness.receipts().contains_key(&base.chain.running());
-        let calm_until = calm_until
-            .map(|at| if witnessing { at.min(self.tail_prefetch.deadline(&base.ctx, self.ticked_at)) } else { at });
+        let calm_until =
+            calm_until.map(|at| if witnessing { at.min(self.tail_prefetch.deadline(self.ticked_at)) } else { at });
         calm_until.unwrap_or(Moment::START).clamp(self.ticked_at + TICK, self.ticked_at + CALM_TICK)
     }
 

@@ -170,7 +170,7 @@ impl Detector {
             let was_steady = self.backoff == 0
                 && ctx.saving.distance.is_calm()
                 && self.silences.limit() < LEAST_SILENCE + SILENCE_MARGIN;
-            if is_fresh && ctx.now >= self.silent_at(ctx) && was_steady && ctx.since(self.polled_at) < DOZE {
+            if is_fresh && self.is_silent(ctx) && was_steady && ctx.since(self.polled_at) < DOZE {
                 self.suspected_until = ctx.now + SUSPICION;
             }
             // A longer one was a fault, which no patience should cover.
@@ -211,16 +211,20 @@ impl Detector {
         self.patience().max(2 * ctx.saving.uplink.slack()) + GRACE + TAKEOVER_TRIPS * ctx.saving.distance.excess()
     }
 
-    fn silent_at(&self, ctx: &Context) -> Moment {
+    fn silent_at(&self) -> Moment {
         // Leaders that fall silent one after another are more likely starved than dead.
         let least = if self.is_struggling() { self.patience() / 2 } else { Span::ZERO };
         let limit = (self.silences.limit() + self.crossing + self.queueing).max(least);
-        (self.alive_at + limit + ctx.read_delay).max(self.woke_at + WAKING)
+        (self.alive_at + limit).max(self.woke_at + WAKING)
     }
 
     /// When to look again, unless something more is heard.
-    pub fn deadline(&self, ctx: &Context) -> Moment {
-        self.silent_at(ctx)
+    pub fn deadline(&self) -> Moment {
+        self.silent_at()
+    }
+
+    fn is_silent(&self, ctx: &Context) -> bool {
+        ctx.now >= self.silent_at() + ctx.read_delay
     }
 
     /// Notes that this gateway is running. A stop that was already seen stays one, so that a gateway which only ever runs
@@ -242,7 +246,7 @@ impl Detector {
 
     /// Why the running slot can save nothing more that users could rely on, if so.
     pub fn death(&self, Base { ctx, chain, evidence, .. }: &Base) -> Option<&'static str> {
-        if ctx.now >= self.silent_at(ctx) {
+        if self.is_silent(ctx) {
             Some("its leader is silent")
         } else if ctx.leader(self.running).is_some_and(|leader| evidence.is_convicted(leader)) {
             Some("its leader is convicted")

@@ -97,7 +97,7 @@ impl Pacemaker {
             && !chain.best().header.closing;
         let until_wish_ms = peers.left_ms(ctx, self.running).saturating_sub(own_lead_ms(ctx));
         let wish_at = (is_calm && until_wish_ms > 0).then_some(ctx.now + until_wish_ms * MS)?;
-        Some(wish_at.min(self.detector.deadline(ctx)).min(self.speak.next(PRESENCE_EVERY)))
+        Some(wish_at.min(self.detector.deadline()).min(self.speak.next(PRESENCE_EVERY)))
     }
 
     /// A gateway that has been heard from since this time is surely up.

@@ -44,8 +44,8 @@ impl TailPrefetch {
     }
 
     /// When a witness of the running slot should look whether its leader has fallen silent.
-    pub fn deadline(&self, ctx: &Context, looked_at: Moment) -> Moment {
-        Some(self.leader_heard_at + SILENCE + ctx.read_delay).filter(|at| *at > looked_at).unwrap_or(Moment::NEVER)
+    pub fn deadline(&self, looked_at: Moment) -> Moment {
+        Some(self.leader_heard_at + SILENCE).filter(|at| *at > looked_at).unwrap_or(Moment::NEVER)
     }
 
     /// As a witness whose last receipt was for `tip`. `wish` is the slot that it wants next, if that is above it.

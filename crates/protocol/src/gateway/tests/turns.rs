@@ -204,7 +204,7 @@ fn long_waits_give_a_leader_more_time_to_be_heard_and_to_hand_over_up_to_a_limit
         detector.observe(&base.ctx, &base.chain);
         detector.allow_for_queues(&health);
         detector.expect_closing(&base.ctx);
-        assert_eq!(detector.deadline(&base.ctx), Moment::from_ms(START_MS + silent_ms));
+        assert_eq!(detector.deadline(), Moment::from_ms(START_MS + silent_ms));
         let complaints = [overdue_ms, overdue_ms + 1].map(|ms| {
             base.ctx.now = Moment::from_ms(START_MS + ms);
             detector.complaint(&base.ctx, &health)
