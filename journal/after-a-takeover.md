@@ -45,6 +45,9 @@ They also have [the racing hubs](second-paths-and-periods.md) and [the choice of
 | As it was | 525, 342 | 335, 338 |
 | All but the pools and strain in a stall | 212, 258 | 75, 221 |
 | With strain in a stall | 178, 227 | 47, 90 |
+| With pools of 64 KiB too (a later build) | 148, 182 | 139, 66 |
+
+On 64 real machines, with the first table's changes and other work of that day, the longest gap was 78 ms where it had been 141. The seconds around the takeovers had a p99 of 123 to 182, against 122 to 289. The hosts were not the same.
 
 ## What was dropped
 

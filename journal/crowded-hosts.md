@@ -11,6 +11,7 @@
 | 5 to 8% | 64, 66, 88 |
 
 The two seconds before a turn foretold its steal time within about three points. The gateway that lost 8% did not decline.
+In a second run, the slowest sound turn had a p99 of 111. Its leader had lost 9% before the turn, lost 20% in its first half second, and kept it.
 
 **Why it acted too late, or never.** A gateway judged itself by how late its timers fired.
 

@@ -48,6 +48,8 @@ pub(crate) struct Clock {
     lead_ms: Option<i64>,
     /// Since when the wall clocks have been far from the chain's time.
     jumped_at: Option<Moment>,
+    /// Until when the chain runs on by its monotonic clocks, if it does.
+    held_until: Option<Moment>,
     /// The wall clocks' lead, while the ledger's time stands in for them.
     overruled_lead_ms: Option<i64>,
 }
@@ -75,10 +77,15 @@ impl Clock {
         let chain = if stands(own) { own } else { agreed };
         let has_jumped = wall.abs_diff(chain) > JUMP_MS && is_nearer(chain, wall);
         self.jumped_at = has_jumped.then(|| self.jumped_at.unwrap_or(ctx.now));
-        let holds = self.jumped_at.is_some_and(|at| ctx.since(at) < LASTING);
+        self.held_until = self.jumped_at.map(|at| at + LASTING).filter(|until| ctx.now < *until);
         let ledger = self.stand_in(ctx, wall, by_the_log);
         self.overruled_lead_ms = ledger.and(Some(wall));
-        self.lead_ms = Some(if holds { chain } else { ledger.unwrap_or(wall) });
+        self.lead_ms = Some(if self.held_until.is_some() { chain } else { ledger.unwrap_or(wall) });
+    }
+
+    /// Whether a jump has lasted since the clock was set. A wish by the old time would put the chain a slot further ahead.
+    pub fn is_stale(&self, ctx: &Context) -> bool {
+        self.held_until.is_some_and(|until| ctx.now >= until)
     }
 
     /// The lead to go by, while the wall clocks are over half a lookahead ahead of the ledger's time.

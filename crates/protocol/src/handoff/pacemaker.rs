@@ -111,6 +111,7 @@ impl Pacemaker {
             (self.running, self.liveness_round) = (base.chain.running(), LivenessRound::default());
             self.declined = false;
         }
+        peers.follow_lasting_jump(&base.ctx, self.running);
         self.declined |= peers.leader_declines(&base.ctx, self.running);
         self.closed = base.chain.best().header.closing;
         self.detect(base, peers, voter, &health);

@@ -340,6 +340,12 @@ impl PeerTable {
             && self.lacks(ctx, slot, armed, Slot::MAX).is_none()
     }
 
+    pub fn follow_lasting_jump(&mut self, ctx: &Context, running: Slot) {
+        if self.clock.is_stale(ctx) {
+            self.set_clock(ctx, running);
+        }
+    }
+
     pub fn set_clock(&mut self, ctx: &Context, running: Slot) {
         let alive = self.peers.values().filter(|peer| ctx.since(peer.heard_at) <= ALIVE_FOR);
         self.clock.set(ctx, &alive.map(|peer| peer.clocks).collect::<Vec<_>>(), running);

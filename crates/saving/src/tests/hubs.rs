@@ -414,6 +414,17 @@ fn a_gateway_that_floods_its_hub_gets_only_its_share_and_crowds_nobody_out() {
 }
 
 #[test]
+fn a_backlog_leaves_in_pools_whose_copies_the_line_affords() {
+    let mut rig = gateway(duty().witnesses[0], |_, said| said);
+    rig.base.ctx.saving.uplink.log_bytes_per_s = 8_000_000;
+    let me = rig.me;
+    hand_large(&mut rig, me, 6);
+    rig.poll();
+    let pools = Vec::from_iter(rig.sent().filter(|sent| matches!(sent, Message::Pool { .. })));
+    assert!(!pools.is_empty() && pools.iter().all(|pool| matches!(pool, Message::Pool { copied: true, .. })));
+}
+
+#[test]
 fn a_witness_pools_all_of_its_own_backlog() {
     let mut rig = gateway(duty().witnesses[0], |_, said| said);
     let me = rig.me;
