@@ -165,9 +165,13 @@ impl Peer {
     }
 
     pub fn is_backed_up(&self, now: Micros, class: Class) -> bool {
-        let overdue = now.saturating_sub(self.path.calm_timeout(class));
+        let overdue = now.saturating_sub(self.path.patience(class));
         let is_late = |at: usize| self.sessions[at].is_waiting(class) || self.sessions[at].is_late(class, overdue);
         !self.queues[class as usize].is_empty() || self.current(now).is_some_and(is_late)
+    }
+
+    pub fn long_shard_at(&self) -> Micros {
+        self.sessions.iter().map(|session| session.long_shard_at()).max().unwrap_or(0)
     }
 
     pub fn is_arriving(&self, now: Micros) -> bool {

@@ -220,7 +220,17 @@ impl Detector {
 
     /// When to look again, unless something more is heard.
     pub fn deadline(&self) -> Moment {
-        self.silent_at()
+        Some(self.missed_at()).filter(|at| *at > self.polled_at).unwrap_or(self.silent_at())
+    }
+
+    /// When a gateway whose users have not waited gives up on a silent leader.
+    fn missed_at(&self) -> Moment {
+        self.silent_at().saturating_sub(self.queueing).max(self.woke_at + WAKING)
+    }
+
+    /// Whether only its users' long waits keep it from giving up.
+    pub fn excuses_silence(&self, ctx: &Context) -> bool {
+        ctx.now >= self.missed_at() + ctx.read_delay && !self.is_silent(ctx)
     }
 
     fn is_silent(&self, ctx: &Context) -> bool {

@@ -162,7 +162,7 @@ impl Pacemaker {
         // A seal cannot be taken back, so news of an old fragment does not count as progress after one.
         self.is_dead = death.is_some() || voter.votes().sealed > self.running;
         self.failed = failure.is_some() || self.is_dead;
-        self.has_spoken_since_failure &= self.failed;
+        self.has_spoken_since_failure &= self.failed || self.detector.excuses_silence(&base.ctx);
     }
 
     /// A takeover that waits for the ledger has not failed, and the next one would only wait too. A leader that dies meanwhile is
@@ -242,13 +242,16 @@ impl Pacemaker {
         let is_called =
             self.said.wish > self.running && self.liveness_round.is_unanswered_by(self.speak.next(Span::ZERO));
         // One whose wish to give up waits for a slow disk speaks without it, or its peers would take themselves for cut off.
-        let owes_sign_of_life = self.failed && !is_synced && ctx.disk_is_slow() && !self.has_spoken_since_failure;
+        // So does one that gives the leader longer than they may.
+        let is_patient = self.detector.excuses_silence(ctx);
+        let is_held_back = self.failed && !is_synced && ctx.disk_is_slow();
+        let owes_sign_of_life = (is_held_back || is_patient) && !self.has_spoken_since_failure;
         let is_news = open(&presence) != open(&self.said) || has_met_limit || is_called || owes_sign_of_life;
         // A gateway hears its own presence, which can change its mind again. Speaking once in an instant ends any such loop.
         let period = if is_news { Span::INSTANT } else { self.liveness_round.presence_period(ctx) };
         if self.speak.due(ctx.now, period) {
             self.said = presence;
-            self.has_spoken_since_failure = self.failed;
+            self.has_spoken_since_failure = self.failed || is_patient;
             peers.set_clock(ctx, self.running);
             let delivery = if is_news { Delivery::Urgent } else { Delivery::Gossip };
             ctx.send(peers.audience.iter().copied(), delivery, Message::Presence(presence));
