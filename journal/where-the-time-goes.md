@@ -213,3 +213,7 @@ The bare program had 26 / 110 when calm, 26 / 57 under loss, 32 / 807 in bursts,
 
 **What stands in the way.** When calm, the wait is within 1.5 times the limit. Under loss, parity and copies make 2.5 times the datagrams, and [a machine's tunnel has one core](the-fleet-again.md), which carried 72,000 to 97,000 a second in these runs.
 So those on duty are at their limit while two fifths of their cores idle, and three times the peak is refused in part. Fewer and larger datagrams are the design that is left to try.
+
+## Before the overload rules
+
+The questions: what is left of the tail once takeovers are quicker, what holds a surge at 115,000 a second, and does either change show in turn with 0.6.0? Each needs slow hosts and a machine for every gateway.
