@@ -1,6 +1,5 @@
 """Verifies proofs of lying."""
 
-
 from . import formats as f
 from . import openings
 from .borsh import U64, Json, require, variant

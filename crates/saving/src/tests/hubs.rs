@@ -16,7 +16,10 @@ const SLOT: Slot = Slot(1);
 
 /// Gateway `me` among forty in two cities, by odd and even ids. Each sends 100 kB/s, and says what `more` adds.
 fn gateway(me: GatewayId, more: impl Fn(GatewayId, Presence) -> Presence) -> Rig {
-    let mut rig = Rig::among(GATEWAYS);
+    gateway_in(Rig::among(GATEWAYS), me, more)
+}
+
+fn gateway_in(mut rig: Rig, me: GatewayId, more: impl Fn(GatewayId, Presence) -> Presence) -> Rig {
     let ctx = &mut rig.base.ctx;
     (ctx.saving.signer, ctx.authority) = Signer::new(Core::new(key(me), ctx.schedule.clone(), ctx.now));
     (ctx.me, rig.me) = (Some(me), me);
@@ -125,16 +128,25 @@ fn a_surge_is_copied_before_the_rate_shows_it() {
 }
 
 #[test]
-fn a_gateway_with_no_witness_nearby_uses_those_in_the_leader_s_zone() {
-    let mut rig = member();
-    let mut hubs_beside = |near| {
-        rig.base.ctx.saving.follow_round_trips(members().chain([near]).map(|id| (id, MS)).collect());
-        rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
-        hubs_of(&mut rig).map(|hubs| (hubs.first, hubs.second.is_some_and(|id| id != near && duty().involves(id))))
+fn a_gateway_with_no_witness_nearby_uses_those_in_the_leader_s_zone_and_no_other_as_its_first_hub() {
+    let mut genesis = schedule_of(GATEWAYS).genesis().clone();
+    genesis.gateways.iter_mut().for_each(|member| member.zone = format!("city-{}", member.id % 4));
+    let schedule = Schedule::new(genesis);
+    let duty = *schedule.duty(SLOT).unwrap();
+    let city = |id: GatewayId| id % 4;
+    let me = (0..GATEWAYS).find(|id| !duty.involves(*id) && id % 2 != duty.leader % 2).unwrap();
+    // Gateways of like parity are near each other. Only these witnesses can pool.
+    let hubs_among = |can_pool: &dyn Fn(GatewayId) -> bool| {
+        let says = |id, said| Presence { declines: duty.witnesses.contains(&id) && !can_pool(id), ..said };
+        hubs_of(&mut gateway_in(Rig::on(schedule.clone()), me, says))
     };
-    assert_eq!(hubs_beside(duty().witnesses[0]), Some((duty().witnesses[0], true)));
-    // The whole set has one zone.
-    assert!(hubs_beside(members().last().unwrap()).is_some_and(|(first, _)| duty().witnesses.contains(&first)));
+    let is_far = |id: GatewayId| id % 2 != me % 2;
+    assert_eq!(hubs_among(&is_far).map(|hubs| city(hubs.first)), Some(city(duty.leader)));
+    assert_eq!(hubs_among(&|id| is_far(id) && city(id) != city(duty.leader)), None);
+
+    let near = duty.witnesses.into_iter().find(|id| !is_far(*id)).unwrap();
+    let hubs = hubs_among(&|id| id == near || is_far(id)).unwrap();
+    assert_eq!((hubs.first, hubs.second.map(city)), (near, Some(city(duty.leader))));
 }
 
 #[test]
