@@ -15,3 +15,6 @@
 Our first version had gateways without users give up first, hear no quorum and call themselves cut off. `a_takeover_on_slow_disks_has_no_gateway_take_itself_for_cut_off` caught that. A patient gateway now speaks when it would otherwise have given up.
 
 **Tests.** `unread_input_puts_off_the_verdict_on_a_silent_leader_but_a_flood_does_not_shield_it` and `long_waits_give_a_leader_more_time_to_be_heard_and_to_hand_over_up_to_a_limit`. No test covers the long turn.
+
+**Not shown on real processes.** We ran 16 gateways on four shared cores with IFMA, at several times their capacity, once each way (`bb058b80`). With the first allowances two sound leaders were deposed and 73,000 transactions saved. Without them it was none and 105,000.
+Most complaints in both runs were that the leader's time was over. That led to the longer time for a handoff, which has not had such a run. `simulate` with shared cores deposed nobody either way.
