@@ -14,6 +14,9 @@
 | Ask only the gateway | One that is behind would then mislead every adapter |
 | Ask all gateways, with proof | Three calls to each, and it waits for the slowest |
 
-**Cost.** Up to 80 calls a second to a gateway. A hung one delays these answers by up to 1 s. A slow clock still misleads if that gateway is also behind, lying or silent.
+**Cost.** Up to 80 calls a second to a gateway. A hung one delays these answers by up to 1 s.
 
-**Test.** "an adapter whose clock is slow…" in `evm/test/nonces.test.ts`, with a clock 5 s slow and a feed 0.5 s late. It gave 0 for 1 before.
+**Left.** A slow clock still misleads if that gateway is also behind, lying or silent, and a busy machine is enough for that. The test's first form asked at once, and failed in a loaded CI run.
+Beside eight busy loops on four cores, 4 of 80 such calls gave `null`, and none of 80 that first waited for all gateways to have the entry. Only the witnesses know of a saved entry first, so a full fix would have to ask enough of them.
+
+**Test.** "an adapter whose clock is slow…" in `evm/test/nonces.test.ts`, with a clock 5 s slow and a feed 0.5 s late. It now waits for the gateways, so it shows only the part that is fixed. It fails without the fix.
