@@ -56,6 +56,7 @@ A trial, dad015b1, has `run` and `simulate` use this policy. It found that pause
 It passed 23 of the 24 tests of `simulations` without many seeds, and after that fix the last one too. Two floods saved everything. The four tests over 48 seeds were not run to their end.
 By reading, it fails `a_client_waits_as_long_as_a_refusal_asks`, since the libraries try a second gateway at once. It also changes what the lab measures:
 clients leave a silent gateway after 1 s and not 300 ms, and without `traffic.hedging` they do not return to it.
+The libraries have since [mended both](bugs/clients-leave-a-silent-gateway-late.md). [A second trial](one-deadline.md#the-lab-with-the-shipped-retries-and-repeats-without-a-rule) failed a test of floods.
 
 ## What remains
 
