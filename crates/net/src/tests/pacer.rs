@@ -1,7 +1,13 @@
 //! The budget for a node's line: finding its rate, and who is served first.
 
+use tidewater_rules::PublicKey;
+
 use super::{Line, ONE_WAY, World, config, links::linked};
-use crate::{Class, Config, Effort, MS, Micros};
+use crate::{
+    Class, Config, Effort, MS, Micros,
+    distance::{Delays, DeliverySample},
+    pacer::{Evidence, Pacer},
+};
 
 /// Node 0 has a line of so many MB a second, with a queue of 50 ms, and seven peers.
 pub fn behind_a_line(bytes_per_micro: u64, first: Config) -> World {
@@ -42,7 +48,7 @@ fn relay(world: &mut World, round: u64) {
 
 #[test]
 fn plain_datagrams_wait_behind_redundancy_but_not_for_ever() {
-    let mut pacer = crate::pacer::Pacer::new(Some(1_000_000));
+    let mut pacer = Pacer::new(Some(1_000_000));
     assert!(pacer.admits_plain(0, 0, 1_000));
     // By then those bytes are within the assured share.
     let now = 10 * MS;
@@ -168,6 +174,36 @@ fn bursts_on_a_line_that_mostly_idles_are_not_taken_for_its_rate() {
         world.run(50 * MS);
         assert_eq!(found_rate(&world), None);
     }
+}
+
+/// The limit of a line that was full at 2.5 MB/s, after 150 ms with this `queue`. In their last third the node sends a burst, as when
+/// it passes on a parcel, and the reports have yet to cover that.
+fn limit_after_a_burst(queue: Micros, missing_bytes: usize) -> u64 {
+    let (mut pacer, mut now) = (Pacer::new(None), 0);
+    let mut period = |sent_bytes: usize, carried_bytes: usize, missing_bytes: usize, queueing: Micros| {
+        pacer.settle(now, sent_bytes, sent_bytes, true);
+        for peer in (1..=5).map(|n| PublicKey([n; 32])) {
+            let (delays, carried_bytes) =
+                (Delays { added: queueing, queueing, round_trip: 10 * MS }, carried_bytes / 5);
+            let sample = DeliverySample { arrived_bytes: carried_bytes, missing_bytes: missing_bytes / 5 };
+            pacer.hear(now, Evidence { peer, delays, sample, carried_bytes });
+        }
+        now += 50 * MS;
+        pacer.limit_bytes_per_s(now)
+    };
+    (0..5).for_each(|_| _ = period(250_000, 125_000, 0, 40 * MS));
+    (0..5).for_each(|_| _ = period(7_000, 7_000, 0, 0));
+    for sent_bytes in [7_000, 7_000, 40_000] {
+        period(sent_bytes, 7_000, missing_bytes, queue);
+    }
+    period(7_000, 40_000, 0, 0).unwrap()
+}
+
+#[test]
+fn a_measured_line_is_found_to_have_slowed_down_only_by_drops_or_a_long_queue() {
+    let limits =
+        [(14 * MS, 0), (14 * MS, 7_000), (60 * MS, 0)].map(|(queue, missing)| limit_after_a_burst(queue, missing));
+    assert!(limits[0] > 1_500_000 && limits[1] < 200_000 && limits[2] < 200_000, "{limits:?}");
 }
 
 #[test]
