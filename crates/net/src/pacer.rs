@@ -31,7 +31,7 @@ const FALLING_BEHIND: f64 = 1.2;
 /// One period alone shows it at this multiple.
 const FLOODED: f64 = 3.0;
 /// Reports lag behind a burst, which looks the same. So a measured line has slowed down only if it also has a long queue, or
-/// drops this share.
+/// stays behind and drops this share.
 const DROPPING_SHARE: f64 = 0.1;
 /// The line is judged once in a period, by the reports of at least this many links.
 const PERIOD: Micros = 50 * MS;
@@ -347,11 +347,11 @@ impl Pacer {
             // One period alone may be chance, and its rate is a rough one.
             // Reports come in lumps, which can make it seem that more was carried than was sent.
             let carried = ((carried + carried_before) / 2.0).min(sent.max(sent_before).max(self.bytes_per_s));
-            let is_outrun =
-                sent.min(sent_before) > FALLING_BEHIND * carried || sent.max(sent_before) > FLOODED * carried;
+            let stays_behind = sent.min(sent_before) > FALLING_BEHIND * carried;
+            let is_outrun = stays_behind || sent.max(sent_before) > FLOODED * carried;
             let has_long_queue = period.common_queue() >= Some(LONG_QUEUE);
             let drops = DeliverySample::common(period.samples.values().copied()).missing_share() >= DROPPING_SHARE;
-            let falls_behind = is_outrun && (self.measured.is_none() || has_long_queue || drops);
+            let falls_behind = is_outrun && (self.measured.is_none() || has_long_queue || (stays_behind && drops));
             // A line that idles between bursts has queues too, but carries far less than it could.
             // Links that have got longer often vary too, and their reports lag behind any surge. So those must drop as well.
             let is_overrun = falls_behind && !self.distance.delivers_on_trial();

@@ -176,9 +176,8 @@ fn bursts_on_a_line_that_mostly_idles_are_not_taken_for_its_rate() {
     }
 }
 
-/// The limit of a line that was full at 2.5 MB/s, after 150 ms with this `queue`. In their last third the node sends a burst, as when
-/// it passes on a parcel, and the reports have yet to cover that.
-fn limit_after_a_burst(queue: Micros, missing_bytes: usize) -> u64 {
+/// The limit of a line that was full at 2.5 MB/s, after three periods in which so much is `sent` and only 7,000 bytes are reported.
+fn limit_after(sent: [usize; 3], queue: Micros, missing_bytes: usize) -> u64 {
     let (mut pacer, mut now) = (Pacer::new(None), 0);
     let mut period = |sent_bytes: usize, carried_bytes: usize, missing_bytes: usize, queueing: Micros| {
         pacer.settle(now, sent_bytes, sent_bytes, true);
@@ -193,7 +192,7 @@ fn limit_after_a_burst(queue: Micros, missing_bytes: usize) -> u64 {
     };
     (0..5).for_each(|_| _ = period(250_000, 125_000, 0, 40 * MS));
     (0..5).for_each(|_| _ = period(7_000, 7_000, 0, 0));
-    for sent_bytes in [7_000, 7_000, 40_000] {
+    for sent_bytes in sent {
         period(sent_bytes, 7_000, missing_bytes, queue);
     }
     period(7_000, 40_000, 0, 0).unwrap()
@@ -201,9 +200,10 @@ fn limit_after_a_burst(queue: Micros, missing_bytes: usize) -> u64 {
 
 #[test]
 fn a_measured_line_is_found_to_have_slowed_down_only_by_drops_or_a_long_queue() {
-    let limits =
-        [(14 * MS, 0), (14 * MS, 7_000), (60 * MS, 0)].map(|(queue, missing)| limit_after_a_burst(queue, missing));
-    assert!(limits[0] > 1_500_000 && limits[1] < 200_000 && limits[2] < 200_000, "{limits:?}");
+    // The reports have yet to cover the burst, as when a gateway that has stepped aside passes on a parcel.
+    let (burst, flood) = ([7_000, 7_000, 40_000], [40_000; 3]);
+    assert!(limit_after(burst, 14 * MS, 0) > 1_500_000 && limit_after(burst, 14 * MS, 7_000) > 1_500_000);
+    assert!(limit_after(flood, 14 * MS, 33_000) < 200_000 && limit_after(flood, 60 * MS, 0) < 200_000);
 }
 
 #[test]
