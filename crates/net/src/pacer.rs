@@ -30,8 +30,8 @@ const LONG_QUEUE: Micros = 30 * MS;
 const FALLING_BEHIND: f64 = 1.2;
 /// One period alone shows it at this multiple.
 const FLOODED: f64 = 3.0;
-/// Reports lag behind a burst, which looks the same. So a measured line has slowed down only if it also has a long queue, or
-/// stays behind and drops this share.
+/// Reports lag behind a burst, which looks the same. So a measured line has slowed down only if its queue is longer than a
+/// period, or if it stays behind and drops this share.
 const DROPPING_SHARE: f64 = 0.1;
 /// The line is judged once in a period, by the reports of at least this many links.
 const PERIOD: Micros = 50 * MS;
@@ -349,13 +349,13 @@ impl Pacer {
             let carried = ((carried + carried_before) / 2.0).min(sent.max(sent_before).max(self.bytes_per_s));
             let stays_behind = sent.min(sent_before) > FALLING_BEHIND * carried;
             let is_outrun = stays_behind || sent.max(sent_before) > FLOODED * carried;
-            let has_long_queue = period.common_queue() >= Some(LONG_QUEUE);
             let drops = DeliverySample::common(period.samples.values().copied()).missing_share() >= DROPPING_SHARE;
-            let falls_behind = is_outrun && (self.measured.is_none() || has_long_queue || (stays_behind && drops));
+            let shows_it = period.common_queue() > Some(PERIOD) || (stays_behind && drops);
+            let falls_behind = is_outrun && (self.measured.is_none() || shows_it);
             // A line that idles between bursts has queues too, but carries far less than it could.
             // Links that have got longer often vary too, and their reports lag behind any surge. So those must drop as well.
             let is_overrun = falls_behind && !self.distance.delivers_on_trial();
-            if is_used_up || is_overrun || has_long_queue {
+            if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE) {
                 self.cut(now, queueing, carried, falls_behind);
             }
         }
