@@ -30,8 +30,7 @@ const LONG_QUEUE: Micros = 30 * MS;
 const FALLING_BEHIND: f64 = 1.2;
 /// One period alone shows it at this multiple.
 const FLOODED: f64 = 3.0;
-/// Reports lag behind a burst, which looks the same. So a measured line has slowed down only if its queue is longer than a
-/// period, or if it stays behind and drops this share.
+/// A line that has lost over half of its rate either queues for over a period, or drops this share at least.
 const DROPPING_SHARE: f64 = 0.1;
 /// The line is judged once in a period, by the reports of at least this many links.
 const PERIOD: Micros = 50 * MS;
@@ -143,6 +142,12 @@ impl Period {
             queueing: common(|delays| delays.queueing)?,
             round_trip: self.least_round_trip?,
         })
+    }
+
+    /// Whether the line can have lost most of its rate. Else little seems to be carried only because reports lag behind a burst.
+    fn shows_collapse(&self, stays_behind: bool) -> bool {
+        let drops = DeliverySample::common(self.samples.values().copied()).missing_share() >= DROPPING_SHARE;
+        self.common_queue() > Some(PERIOD) || (stays_behind && drops)
     }
 
     /// The median of the links' delays, if they can be those of one queue that all share.
@@ -348,15 +353,18 @@ impl Pacer {
             // Reports come in lumps, which can make it seem that more was carried than was sent.
             let carried = ((carried + carried_before) / 2.0).min(sent.max(sent_before).max(self.bytes_per_s));
             let stays_behind = sent.min(sent_before) > FALLING_BEHIND * carried;
-            let is_outrun = stays_behind || sent.max(sent_before) > FLOODED * carried;
-            let drops = DeliverySample::common(period.samples.values().copied()).missing_share() >= DROPPING_SHARE;
-            let shows_it = period.common_queue() > Some(PERIOD) || (stays_behind && drops);
-            let falls_behind = is_outrun && (self.measured.is_none() || shows_it);
+            let falls_behind = stays_behind || sent.max(sent_before) > FLOODED * carried;
             // A line that idles between bursts has queues too, but carries far less than it could.
             // Links that have got longer often vary too, and their reports lag behind any surge. So those must drop as well.
             let is_overrun = falls_behind && !self.distance.delivers_on_trial();
             if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE) {
-                self.cut(now, queueing, carried, falls_behind);
+                let is_believed = self.measured.is_none() || period.shows_collapse(stays_behind);
+                self.cut(
+                    now,
+                    queueing,
+                    if is_believed { carried } else { carried.max(self.bytes_per_s / 2.0) },
+                    falls_behind,
+                );
             }
         }
     }
