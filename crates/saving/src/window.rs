@@ -155,7 +155,7 @@ impl SendWindow {
         (self.bytes, self.is_opening) = (self.bytes.min(bytes), true);
     }
 
-    pub fn uncongested_bytes(&self) -> usize {
+    fn uncongested_bytes(&self) -> usize {
         self.bytes.max(self.terms.idle_bytes)
     }
 
@@ -168,6 +168,11 @@ impl SendWindow {
     /// The mean trip of the last round.
     pub fn trip(&self) -> Span {
         self.last_round.mean_trip()
+    }
+
+    /// The same, or none if nothing has been saved for long.
+    pub fn recent_trip(&self, now: Moment) -> Span {
+        if now.since(self.saved_at) < MEMORY { self.trip() } else { Span::ZERO }
     }
 
     pub fn base_trip(&self) -> Span {

@@ -1,9 +1,11 @@
 //! How clients share a gateway's send window and its room.
 
+use std::collections::VecDeque;
+
 use tidewater_rules::Refusal;
 
 use super::*;
-use crate::ingress::fair_queue::{Clients, Service, Usage, Windows};
+use crate::ingress::fair_queue::{Clients, Usage, Windows};
 use tidewater_time::{Moment, Span};
 
 const TRIP: Span = Span::from_ms(25);
@@ -25,10 +27,10 @@ fn submit(clients: &mut Clients, submission: &Submission, windows: Windows) -> b
 }
 
 /// Submits until there is no room, and says how many were taken.
-fn fill(clients: &mut Clients, now: Moment, new: &Submission, service: Service) -> usize {
+fn fill(clients: &mut Clients, now: Moment, new: &Submission, windows: Windows) -> usize {
     let mut taken = 0;
-    while clients.has_room_for(now, new.client, &new.transaction, &Usage::default(), service) {
-        submit(clients, new, service.windows);
+    while clients.has_room_for(now, new.client, &new.transaction, &Usage::default()) {
+        submit(clients, new, windows);
         taken += 1;
     }
     taken
@@ -67,13 +69,12 @@ fn an_address_has_a_window_of_its_own_and_nobody_waits_behind_it() {
 #[test]
 fn a_light_client_passes_a_full_window_and_full_queues() {
     let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
-    let service = Service { windows, trip: TRIP, stalled_at: Moment::START };
     (0..5).for_each(|n| {
-        _ = fill(&mut clients, Moment::from_micros(1), &submission(Client::Address(n), 1, 1_000), service)
+        _ = fill(&mut clients, Moment::from_micros(1), &submission(Client::Address(n), 1, 1_000), windows)
     });
     assert!(clients.in_flight_bytes() >= 64 << 10);
     let light = submission(Client::Address(9), 1, 100);
-    assert!(clients.has_room_for(Moment::from_micros(1), light.client, &light.transaction, &Usage::default(), service));
+    assert!(clients.has_room_for(Moment::from_micros(1), light.client, &light.transaction, &Usage::default()));
     assert!(submit(&mut clients, &light, windows));
 }
 
@@ -103,26 +104,29 @@ fn nothing_is_forwarded_behind_a_transaction_that_dwarfs_the_send_window() {
 }
 
 #[test]
-fn a_queue_has_room_for_a_second_and_for_small_senders_two() {
-    let (mut clients, new) = (Clients::default(), submission(CLIENT, 1, 1_000));
-    let windows = Windows::new(100 * new.transaction.bytes().len(), TRIP);
-    let service = Service { windows, trip: TRIP, stalled_at: Moment::START };
-    // One trip in flight, and forty held.
-    assert_eq!(fill(&mut clients, Moment::from_micros(1), &new, service), 4_101);
-    assert_eq!(fill(&mut clients, Moment::from_micros(1), &submission(CLIENT, 2, 1_000), service), 16);
-    (0..3_000).for_each(|_| drop(clients.release(Windows::new(2 << 20, TRIP))));
-    let has_room = |ms, stalled_ms| {
-        let service = Service { stalled_at: Moment::from_ms(stalled_ms), ..service };
-        clients.has_room_for(Moment::from_ms(ms), CLIENT, &new.transaction, &Usage::default(), service)
-    };
-    assert_eq!([has_room(900, 0), has_room(1_100, 0), has_room(1_100, 600)], [true, false, true]);
+fn a_queue_has_room_for_what_it_serves_in_time_and_more_for_small_senders() {
+    let (mut clients, new, closed) = (Clients::default(), submission(CLIENT, 1, 1_000), Windows::new(0, TRIP));
+    (0..1_001).for_each(|_| _ = submit(&mut clients, &new, closed));
+    (0..1_000).for_each(|_| drop(clients.release(Windows::new(2 << 20, TRIP))));
+    // It has served 1,000 in a second, and holds one.
+    let now = Moment::from_micros(1_000_001);
+    assert_eq!(fill(&mut clients, now, &new, closed), 1_249);
+    let mut of_small_sender = |n| fill(&mut clients, now, &submission(CLIENT, n, 1_000), closed);
+    let small = Vec::from_iter((2..40).map(&mut of_small_sender));
+    assert_eq!((small[0], small.iter().sum()), (16, 500));
+}
+
+#[test]
+fn an_address_has_room_for_half_of_what_its_rate_allows_in_time() {
+    let (mut clients, new) = (Clients::default(), submission(Client::Address(0), 1, 1_000));
+    let bytes = fill(&mut clients, Moment::START, &new, Windows::new(0, TRIP)) * new.transaction.bytes().len();
+    assert!((3_250_000..3_252_000).contains(&bytes), "{bytes}");
 }
 
 #[test]
 fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
     let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
-    let service = Service { windows, trip: TRIP, stalled_at: Moment::from_micros(5) };
-    let taken = [0, 1].map(|n| fill(&mut clients, service.stalled_at, &submission(Client::Address(n), 1, 0), service));
+    let taken = [0, 1].map(|n| fill(&mut clients, Moment::START, &submission(Client::Trusted(n), 1, 0), windows));
     assert_eq!(taken, [50_000, 25_000]);
 }
 
@@ -155,8 +159,75 @@ fn a_stall_leaves_little_for_the_next_leader_to_be_sent_at_once() {
         rig.base.ctx.now += MS;
         rig.admit(vec![Submission { ticket, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }]);
     }
-    assert_eq!(rig.saving.outbox.clients.waiting(), 2_000);
+    let refused = rig.base.ctx.outputs().iter().filter(|output| matches!(output, Output::Refused { .. })).count();
+    assert!(rig.saving.outbox.clients.waiting() + refused == 2_000 && refused < 1_000, "{refused}");
     assert!(rig.saving.outbox.clients.in_flight_bytes() < 128 << 10);
+}
+
+/// What became of the submissions of [`offer`], each with the millisecond in which it came.
+#[derive(Default)]
+struct Fates {
+    refused_at_once: Vec<u64>,
+    /// These two also have how long each was held.
+    refused_later: Vec<(u64, u64)>,
+    forwarded: Vec<(u64, u64)>,
+}
+
+/// One sender offers 1,000 bytes each millisecond, for `ms` in all. `saves` says how many are saved in each millisecond.
+fn offer(ms: u64, saves: impl Fn(u64) -> usize) -> Fates {
+    let (mut rig, mut fates) = (Rig::voting(), Fates::default());
+    let (all, mut held, mut in_flight) = (rig.transactions(ms as _, 1_000), VecDeque::new(), VecDeque::new());
+    for (now, transaction) in (0..).zip(all.iter().cloned()) {
+        rig.base.ctx.now += MS;
+        // Only the queue is under test, so the window never learns of these.
+        for saved in in_flight.drain(..saves(now).min(in_flight.len())) {
+            rig.saving.outbox.clients.resolved(CLIENT, saved);
+        }
+        rig.admit(vec![Submission { ticket: now, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }]);
+        held.push_back(now);
+        for output in rig.base.ctx.outputs().drain(..) {
+            let Output::Refused { ticket, refusal } = output else { continue };
+            assert!(refusal == Refusal::Overloaded && !rig.saving.outbox.holds(&all[ticket as usize].id()));
+            held.retain(|came| *came != ticket);
+            if ticket == now {
+                fates.refused_at_once.push(now)
+            } else {
+                fates.refused_later.push((ticket, now - ticket))
+            }
+        }
+        while let Some(came) = held.pop_front_if(|came| rig.saving.outbox.holds(&all[*came as usize].id())) {
+            fates.forwarded.push((came, now - came));
+            in_flight.push_back(&all[came as usize]);
+        }
+    }
+    fates
+}
+
+#[test]
+fn a_takeover_of_a_second_refuses_nothing() {
+    let fates = offer(4_000, |ms| if (1_000..2_000).contains(&ms) { 0 } else { 2 });
+    assert_eq!((fates.refused_at_once.len(), fates.refused_later.len(), fates.forwarded.len()), (0, 0, 4_000));
+    assert!(fates.forwarded.iter().any(|(_, held_ms)| *held_ms > 900));
+}
+
+#[test]
+fn a_long_stall_holds_nothing_past_the_deadline_and_its_end_ends_the_refusals() {
+    let Fates { refused_at_once, refused_later, forwarded } = offer(8_000, |ms| if ms < 7_000 { 0 } else { 2 });
+    assert!(refused_later.iter().all(|(_, held_ms)| (2_000..=2_020).contains(held_ms)), "{refused_later:?}");
+    assert!(forwarded.iter().all(|(_, held_ms)| *held_ms <= 2_020));
+    assert!((1_000..1_010).contains(&refused_later.len()), "only those of the first second wait in vain");
+    assert!(refused_at_once[0] > 1_000 && refused_at_once.last() <= Some(&7_100));
+    assert_eq!(refused_at_once.len() + refused_later.len() + forwarded.len(), 8_000);
+}
+
+/// Short gaps in saving must not pass for takeovers.
+#[test]
+fn an_overload_with_gaps_is_refused_at_once_and_the_rest_soon_waits_little_over_a_second() {
+    let Fates { refused_at_once, refused_later, forwarded } = offer(8_000, |ms| usize::from(ms % 200 < 100));
+    assert!(refused_later.len() < 100 && refused_later.iter().all(|(came, _)| *came < 2_500), "{refused_later:?}");
+    assert!(refused_at_once[0] > 1_900 && forwarded.len() >= 3_900, "{} and {}", refused_at_once[0], forwarded.len());
+    let longest = forwarded.iter().filter(|(came, _)| *came > 3_000).map(|(_, held_ms)| *held_ms).max();
+    assert!(longest.is_some_and(|held_ms| held_ms < 1_500), "{longest:?}");
 }
 
 #[test]
@@ -171,99 +242,42 @@ fn what_was_refused_gets_only_spare_send_window() {
     assert_eq!([0, 1, 200].map(|n| rig.saving.outbox.holds(&all[n].id())), [true, false, true]);
 }
 
-fn grow(rig: &mut Rig, after_ms: u64, slot: u64) {
-    rig.base.ctx.now += after_ms * MS;
-    let mut best = Certificate::clone(rig.base.chain.best());
-    best.header.header.slot = Slot(slot);
-    rig.base.chain.certify(&mut rig.base.ctx, Arc::new(best));
-    rig.base.chain.progress_at = rig.base.ctx.now;
-    rig.with(|saving, scope| saving.release_held(scope));
-}
-
-/// Says how many are refused and how many still wait, once a turn in which the log grew for `growing_ms` has ended.
-fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
-    let mut rig = Rig::voting();
-    rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
-    let all = rig.transactions(110, 1_000);
-    let submit = |rig: &mut Rig, some: &[Transaction]| {
-        for transaction in some.iter().cloned() {
-            rig.with(|saving, scope| {
-                saving.submit(
-                    scope,
-                    unfunded(Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }),
-                )
-            });
-        }
-    };
-    submit(&mut rig, &all[..100]);
-    grow(&mut rig, 5_000, 1);
-    submit(&mut rig, &all[100..]);
-    grow(&mut rig, growing_ms, 1);
-    grow(&mut rig, 3_000, 2);
-    let is_refusal = |output: &&Output| matches!(output, Output::Refused { refusal: Refusal::Overloaded, .. });
-    (rig.base.ctx.outputs().iter().filter(is_refusal).count(), rig.saving.outbox.clients.waiting())
-}
-
+/// If it were forwarded later, it would have only the next turn, and could not be refused any more.
 #[test]
-fn what_is_held_through_a_whole_turn_is_refused_and_a_stall_refuses_nothing() {
-    // Four are in flight, and ten came during the turn.
-    assert_eq!(after_a_turn_on_a_narrow_line(1_900), (96, 14));
-    assert_eq!(after_a_turn_on_a_narrow_line(700), (96, 14));
-    assert_eq!(after_a_turn_on_a_narrow_line(100), (0, 110));
-}
-
-#[test]
-fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
-    let mut rig = Rig::voting();
-    rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
-    let all = rig.transactions(100, 1_000);
-    for transaction in all.iter().cloned() {
-        rig.with(|saving, scope| {
-            saving.submit(
-                scope,
-                unfunded(Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }),
-            )
-        });
-    }
-    grow(&mut rig, 1, 1);
-    grow(&mut rig, 900, 1);
-    rig.base.ctx.saving.uplink.limit_bytes_per_s = None;
-    grow(&mut rig, 900, 2);
-    assert_eq!(all.iter().filter(|transaction| rig.saving.outbox.holds(&transaction.id())).count(), 4);
-}
-
-/// If it were forwarded now, it would have only the next turn, and could not be refused any more.
-#[test]
-fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
-    let refused_after = |trip_ms: u64| {
+fn room_that_opens_at_the_deadline_goes_to_nothing_overdue() {
+    let forwarded_after = |held_ms: u64| {
         let mut rig = Rig::voting();
         rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
-        for transaction in rig.transactions(100, 1_000) {
-            rig.with(|saving, scope| {
-                saving.submit(
-                    scope,
-                    unfunded(Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }),
-                )
-            });
-        }
-        let ctx = &mut rig.base.ctx;
-        for _sample in 0..2 {
-            ctx.now += trip_ms * MS;
-            rig.saving.outbox.send_window.saved(
-                ctx.now,
-                Slot(1),
-                ctx.now.saturating_sub(trip_ms * MS),
-                4_000,
-                &ctx.saving.uplink,
-            );
-        }
-        grow(&mut rig, 1, 1);
-        (1..=20).map(|step| 100 * step).find(|_| {
-            grow(&mut rig, 100, 1);
-            rig.saving.outbox.clients.waiting() < 100
-        })
+        let all = rig.transactions(20, 1_000);
+        let submit =
+            |transaction| Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction };
+        rig.admit(all.iter().cloned().map(submit).collect());
+        rig.base.ctx.now += held_ms * MS;
+        rig.base.ctx.saving.uplink.limit_bytes_per_s = None;
+        rig.admit(Vec::new());
+        let forwarded = all.iter().filter(|transaction| rig.saving.outbox.holds(&transaction.id())).count();
+        (forwarded, rig.saving.outbox.clients.waiting())
     };
-    assert_eq!([25, 600, 1_400].map(refused_after), [2_000, 1_400, 1_000].map(Some));
+    assert_eq!([1_950, 2_050].map(forwarded_after), [(20, 20), (4, 4)]);
+}
+
+#[test]
+fn the_screen_spares_only_known_transactions_their_check() {
+    let mut rig = Rig::voting();
+    // Each has a wrong signature, so only a skipped check can pass it.
+    let forged = Vec::from_iter(rig.transactions(3, 0).iter().map(|transaction| {
+        let mut bytes = transaction.bytes().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        Transaction::parse(bytes.into()).unwrap()
+    }));
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &forged[..1]);
+    rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
+    let transaction = forged[1].clone();
+    rig.admit(vec![Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }]);
+    assert_eq!(rig.with(|saving, scope| saving.screen(scope, CLIENT, &forged)), []);
+    let verdicts = Transaction::check_each(rig.base.ctx.schedule.chain(), &forged);
+    assert_eq!(verdicts, [Ok(()), Ok(()), Err(Refusal::BadSignature)]);
 }
 
 /// What a gateway that takes nothing new answers to `transaction`, from its screen and then from its admission.
@@ -365,7 +379,7 @@ fn an_urgent_transaction_passes_other_connections_within_a_small_room() {
     };
     let (hog, other) = (Client::Address(0), Client::Address(1));
     (0..1_000).for_each(|_| _ = is_sent(&mut rig, hog, 0, Vouch::Admitted));
-    rig.base.ctx.now += 2_100 * MS;
+    rig.base.ctx.now += 1_100 * MS;
     let is_refused = |output: &Output| matches!(output, Output::Refused { refusal: Refusal::Overloaded, .. });
     assert!(!is_sent(&mut rig, hog, 1, Vouch::Admitted) && rig.base.ctx.outputs().iter().any(is_refused));
     assert!(!is_sent(&mut rig, hog, 0, Vouch::Urgent), "a connection keeps its order");
