@@ -54,7 +54,7 @@ pub use self::{
     uplink::Uplink,
 };
 use self::{
-    ingress::{order::Successors, overdue, pending::Outbox, refused::Refused},
+    ingress::{order::Successors, pending::Outbox, refused::Refused},
     leader::proposal_window::RelayLag,
     slots::Slots,
     witness::receipt::ReceiptSender,
@@ -74,7 +74,6 @@ pub struct Saving {
     outbox: Outbox,
     successors: Successors,
     refused: Refused,
-    turn: overdue::Turn,
     /// The bytes that the log has taken, under any leader.
     logged: MovingAverage,
     relay_lag: RelayLag,
@@ -95,7 +94,6 @@ impl Saving {
             outbox: Outbox::new(ctx.random()),
             successors: Successors::default(),
             refused: Refused::default(),
-            turn: overdue::Turn::default(),
             logged: MovingAverage::default(),
             relay_lag: RelayLag::default(),
             stalled_at: Moment::START,
@@ -111,6 +109,7 @@ impl Saving {
         Progress {
             closing: self.slots.get(chain.running()).and_then(|state| state.closing),
             neglected_for: self.outbox.neglected_for(ctx),
+            excess_wait: self.outbox.send_window.recent_trip(ctx.now).saturating_sub(ctx.distance.calm_wait()),
             base_trip: self.outbox.send_window.base_trip(),
             forwarded_bytes_per_s: self.outbox.route.bytes_per_s(ctx.now),
             log_bytes_per_s: self.logged.within(ctx.now, 1_000 * MS) as u64,

@@ -43,6 +43,8 @@ const ARMING_LEAD_MS: u64 = 450;
 const LAST_WISH_LEAD_MS: u64 = 410;
 /// What a gateway says this long before the end reaches the others before any of them wishes.
 const SETTLED_LEAD_MS: u64 = LAST_WISH_LEAD_MS + STAGGER_MS + 50;
+/// Gateways that start together keep arriving. After a lull of this length, those that are still missing are passed over.
+const LULL: Span = Span::from_ms(400);
 /// Lost turns are looked for this far back. The whole chain has stood still through a longer gap, which can last years.
 const REPORTED_SLOTS: u64 = 64;
 
@@ -109,6 +111,7 @@ impl Pacemaker {
             (self.running, self.liveness_round) = (base.chain.running(), LivenessRound::default());
             self.declined = false;
         }
+        peers.follow_lasting_jump(&base.ctx, self.running);
         self.declined |= peers.leader_declines(&base.ctx, self.running);
         self.closed = base.chain.best().header.closing;
         self.detect(base, peers, voter, &health);
@@ -146,6 +149,7 @@ impl Pacemaker {
     }
 
     fn detect(&mut self, base: &mut Base, peers: &PeerTable, voter: &Voter, health: &Health) {
+        self.detector.allow_for_queues(health);
         self.detector.wake(&base.ctx, self.is_dead);
         let is_sat_out = ahead::is_sat_out(&base.ctx, peers, self.running, self.detector.age(&base.ctx));
         let death = self.detector.death(base);
@@ -158,7 +162,7 @@ impl Pacemaker {
         // A seal cannot be taken back, so news of an old fragment does not count as progress after one.
         self.is_dead = death.is_some() || voter.votes().sealed > self.running;
         self.failed = failure.is_some() || self.is_dead;
-        self.has_spoken_since_failure &= self.failed;
+        self.has_spoken_since_failure &= self.failed || self.detector.excuses_silence(&base.ctx);
     }
 
     /// A takeover that waits for the ledger has not failed, and the next one would only wait too. A leader that dies meanwhile is
@@ -201,7 +205,7 @@ impl Pacemaker {
             is_declined: self.declined,
             attempted: self.detector.attempted(),
             passed: self.detector.passed(ctx, lag, self.running < voter.votes().signed_off_below),
-            is_starting: ctx.since(started_at) <= ALIVE_FOR / 2,
+            is_starting: ctx.since(started_at) <= ALIVE_FOR / 2 && ctx.since(peers.arrival_at.max(started_at)) <= LULL,
             dead_before: &|lag| self.liveness_round.dead_before(ctx, self.detector.patience(), lag),
         };
         succession.wishes()
@@ -238,13 +242,16 @@ impl Pacemaker {
         let is_called =
             self.said.wish > self.running && self.liveness_round.is_unanswered_by(self.speak.next(Span::ZERO));
         // One whose wish to give up waits for a slow disk speaks without it, or its peers would take themselves for cut off.
-        let owes_sign_of_life = self.failed && !is_synced && ctx.disk_is_slow() && !self.has_spoken_since_failure;
+        // So does one that gives the leader longer than they may.
+        let is_patient = self.detector.excuses_silence(ctx);
+        let is_held_back = self.failed && !is_synced && ctx.disk_is_slow();
+        let owes_sign_of_life = (is_held_back || is_patient) && !self.has_spoken_since_failure;
         let is_news = open(&presence) != open(&self.said) || has_met_limit || is_called || owes_sign_of_life;
         // A gateway hears its own presence, which can change its mind again. Speaking once in an instant ends any such loop.
         let period = if is_news { Span::INSTANT } else { self.liveness_round.presence_period(ctx) };
         if self.speak.due(ctx.now, period) {
             self.said = presence;
-            self.has_spoken_since_failure = self.failed;
+            self.has_spoken_since_failure = self.failed || is_patient;
             peers.set_clock(ctx, self.running);
             let delivery = if is_news { Delivery::Urgent } else { Delivery::Gossip };
             ctx.send(peers.audience.iter().copied(), delivery, Message::Presence(presence));
