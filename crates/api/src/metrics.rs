@@ -10,14 +10,22 @@ use std::{
 };
 
 use tidewater_client::wire::Cause;
+use tidewater_rules::Refusal;
 
 use crate::quota::{Quotas, Resource};
 
-#[derive(Default)]
 pub(crate) struct Metrics {
     submitted: AtomicU64,
     calls: Mutex<BTreeMap<&'static str, u64>>,
     errors: Mutex<Vec<(Cause, u64)>>,
+}
+
+impl Default for Metrics {
+    fn default() -> Metrics {
+        // An alert takes the rate of this cause, and would miss the first errors of a series that began with them.
+        let errors = Mutex::new(vec![(Cause::Refused(Refusal::AllowanceSpent), 0)]);
+        Metrics { submitted: AtomicU64::default(), calls: Mutex::default(), errors }
+    }
 }
 
 impl Metrics {

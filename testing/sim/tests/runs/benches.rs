@@ -46,12 +46,19 @@ fn the_dead_are_benched_by_gateways_that_have_just_started_or_woken() {
 
 /// While gateways keep arriving, they choose among the next three slots only. In seed 2 all those have dead leaders.
 #[test]
-fn gateways_that_have_just_started_pass_over_three_dead_leaders_at_once() {
+fn a_restart_of_all_beside_three_dead_leaders_pauses_saving_briefly() {
     let outcomes = each_seed(3, |seed| zone_down(seed).with(9_200, All, PowerLoss, Some(700)));
     assert!(longest_gap(&outcomes) < 1_500, "saving has paused for {} ms", longest_gap(&outcomes));
 }
 
-/// The same seed, where the four that die leave slots 9 to 12 unable to run.
+/// Expected to fail. In one seed the five further deaths leave a dozen slots in a row unable to run, until the dead are back.
+#[test]
+#[should_panic = "longest_gap_ms"]
+fn gateways_that_have_just_started_pass_over_three_dead_leaders_at_once() {
+    bears_four_more_deaths(11_000, 2_000, |seed| zone_down(seed).with(9_200, All, PowerLoss, Some(700)));
+}
+
+/// Seed 2 again, where the four that die leave slots 9 to 12 unable to run.
 #[test]
 fn a_long_takeover_tries_no_slot_that_needs_those_who_have_died_during_it() {
     let outcomes = each_seed(1, |_| {
