@@ -42,6 +42,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [two-sites-lost](two-sites-lost.md) | Why do users wait when two sites are lost? | |
 | [slow-leaders](slow-leaders.md) | Does a slow leader cost more than a dead one, and do turns rotate? | |
 | [mixed-troubles](mixed-troubles.md) | What makes the tail when several troubles come at once? | |
+| [after-a-takeover](after-a-takeover.md) | What does a takeover cost after it has opened? | |
+| [crowded-hosts](crowded-hosts.md) | Which gateways should decline to lead? | |
 
 ## Saving and overload
 
@@ -75,6 +77,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [lines-in-doubt](lines-in-doubt.md) | Must failed takeovers be taken for slow lines? | |
 | [urgent-transactions](urgent-transactions.md) | How does a cancel pass a gateway's queues? | |
 | [witnesses-as-hubs](witnesses-as-hubs.md) | What do those on duty send, and what did each lever gain? | |
+| [second-paths-and-periods](second-paths-and-periods.md) | Which messages of the saving path pay for themselves? | |
+| [one-deadline](one-deadline.md) | How long may a gateway hold a transaction, and whose clients does the lab run? | |
+| [hashes-and-ciphers](hashes-and-ciphers.md) | How much arithmetic do ids, datagrams and signatures need? | |
 
 ## Transport and relay
 
@@ -103,6 +108,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [off-duty](off-duty.md) | What can a node off duty be spared? | |
 | [slow-parents](slow-parents.md) | How does a follower get away from a slow parent? | |
 | [a-shared-tunnel](a-shared-tunnel.md) | Why did followers lag and collapse on crowded machines? | |
+| [fetch-budget](fetch-budget.md) | What keeps fetching from feeding an overload? | |
 
 ## Disks and machines
 
@@ -119,6 +125,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [rolling-upgrades](rolling-upgrades.md) | How are nodes upgraded with no stop? | |
 | [join-and-doctor](join-and-doctor.md) | What does a new operator need to learn? | |
 | [the-tail-on-one-machine](the-tail-on-one-machine.md) | What do the slowest 1% wait for on one machine? | |
+| [replacing-the-mark](replacing-the-mark.md) | How is a backup exposed that is written into the existing files? | |
+| [pages](pages.md) | Which pages suit the heap, and the code? | |
+| [one-thread-for-the-ledger](one-thread-for-the-ledger.md) | How many threads do the ledger's links need? | |
 
 ## The base ledger
 
@@ -154,6 +163,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [fees](fees.md) | Who pays for the log's bytes? | The budgets for appeals: [signed-appeals](signed-appeals.md) |
 | [retired-rules](retired-rules.md) | What stopped running, and how does an old chain go on? | |
 | [signed-appeals](signed-appeals.md) | Who pays for the bytes of an appeal? | |
+| [noticing-a-restored-replica](noticing-a-restored-replica.md) | How does a replica see that its folder is a copy or a snapshot? | |
+| [exchange-state-root](exchange-state-root.md) | How does the example's attester keep up with millions of accounts? | |
 
 ## Clients
 
@@ -440,7 +451,7 @@ The last column names later entries that have changed or replaced the fix.
 | [Thousands of addresses used up the room for submissions that wait to settle](bugs/crowd-leaves-no-room-to-wait.md) | Fixed | |
 | [A damaged `ledger.state` reads as "nobody is slashed"](bugs/damaged-file-forgets-slashings.md) | Fixed | |
 | [A gateway that heard nobody asked to rejoin](bugs/deaf-gateway-rejoins.md) | Fixed | |
-| [A defragmented folder is taken for a copy](bugs/defragmented-folders.md) | **Open in part** | [moves](moves.md) |
+| [A defragmented folder is taken for a copy](bugs/defragmented-folders.md) | Fixed | [moves](moves.md) |
 | [Disks that are lost before the genesis time stop saving until a minute after it](bugs/disks-lost-before-the-start-time.md) | Fixed | |
 | [A distant gateway without users declines every turn](bugs/distant-gateway-declines.md) | Fixed | |
 | [The Rust client took a distant link for silent nodes](bugs/distant-link-taken-for-silence.md) | Fixed | |
@@ -477,7 +488,7 @@ The last column names later entries that have changed or replaced the fix.
 | [A liar went free if the holder of its other fragment restarted](bugs/liar-never-slashed-if-the-holder-of-its-rival-restarts.md) | Fixed | |
 | [Live leaders stopped their own signs of life, and distant successors were not waited for](bugs/live-leaders-stop-their-signs-of-life.md) | Fixed | |
 | [One stale node made `log --level saved` print a lost branch, or fail](bugs/log-prints-a-lost-branch.md) | Fixed | |
-| [Links that got longer were taken for a full line](bugs/longer-links-taken-for-a-full-line.md) | **Open in part** | |
+| [Links that got longer were taken for a full line](bugs/longer-links-taken-for-a-full-line.md) | Fixed | [longer-links-stop-saving](bugs/longer-links-stop-saving.md) |
 | [`lookup` gave the lost promise of a node that was cut off](bugs/lookup-gives-a-lost-promise.md) | Fixed | |
 | [With many nodes listed, a subscription on a slow line took minutes to start](bugs/many-nodes-on-a-slow-line.md) | Fixed | |
 | [A move of all gateways stops the chain if one was stopped earlier](bugs/move-of-all-in-turn.md) | Fixed | [moves](moves.md) |
@@ -705,7 +716,7 @@ The last column names later entries that have changed or replaced the fix.
 | [Calls refuse a contract as their sender, and mislead wallets](bugs/calls-refuse-a-contract-as-sender.md) | Fixed | |
 | [A command pays, and then aborts because it cannot print](bugs/commands-abort-when-they-cannot-print.md) | Fixed | |
 | [The simulator takes a convicted leader's 21 ms for a whole slot](bugs/convicted-leaders-instant-counts-as-a-slot.md) | Fixed | |
-| [`doctor` missed an outer firewall, and found a false fault behind some NATs](bugs/doctor-misses-an-outer-firewall.md) | **Open in part** | |
+| [`doctor` missed an outer firewall, and found a false fault behind some NATs](bugs/doctor-misses-an-outer-firewall.md) | Fixed | |
 | [Beside a node of 0.4.0, `doctor` names no slot to sign off](bugs/doctor-names-no-slot-beside-0-4-0.md) | Fixed | |
 | [Four liars that are no witnesses hide a slot](bugs/four-liars-hide-a-slot.md) | **Open in part** | |
 | [A replica with a hung disk was bound into every quorum](bugs/hung-replica-is-bound.md) | Fixed | |
@@ -811,7 +822,7 @@ The last column names later entries that have changed or replaced the fix.
 | [A rewind of an open Ethereum block with no logs is told to nobody](bugs/a-rewind-with-no-logs-is-told-to-nobody.md) | Fixed | |
 | [Nothing watched the inodes of an archive's folder](bugs/archive-inodes-are-not-watched.md) | Fixed | |
 | [Censors use up their victim's appeals](bugs/censors-use-up-their-victims-appeals.md) | Fixed | |
-| [Links that got longer made every gateway call itself cut off](bugs/longer-links-cut-every-gateway-off.md) | **Open in part** | |
+| [Links that got longer made every gateway call itself cut off](bugs/longer-links-cut-every-gateway-off.md) | Fixed | [longer-links-stop-saving](bugs/longer-links-stop-saving.md) |
 | [Repeats of appeals pass the budget](bugs/repeats-of-appeals-pass-the-budget.md) | Fixed | |
 | [A lookup failed when the ledger's two answers were of different blocks](bugs/fate-fails-across-two-blocks.md) | Fixed | |
 | [A campaign forgot a withdrawn gateway's fees](bugs/campaign-forgets-a-withdrawn-gateways-fees.md) | Fixed | |
@@ -825,35 +836,56 @@ The last column names later entries that have changed or replaced the fix.
 | [A backup that was written into the existing files passed for the folder, and a final entry was lost](bugs/a-backup-written-in-place-passes-for-the-folder.md) | **Open** | |
 | [Less than a quorum could sign off, give up entries, or replace the attesters](bugs/a-coming-set-decides-for-the-running-one.md) | Fixed | |
 | [A damaged pack lowered a replica's height, and an error passed for absence](bugs/a-damaged-pack-lowers-the-height.md) | **Open** | |
+| [A false opening convicted nobody](bugs/a-false-opening-convicts-nobody.md) | Fixed | |
+| [A false withdrawal used up a true one's number](bugs/a-false-withdrawal-uses-up-a-number.md) | **Open** | |
+| [A full block was a ticket's last word](bugs/a-full-block-is-a-tickets-last-word.md) | Fixed | |
+| [A hub had one room for all, and dropped what did not fit](bugs/a-hub-had-one-room-for-all.md) | Fixed | |
+| [A gateway stopped voting while the volume of its notes hung](bugs/a-hung-volume-of-notes-stops-votes.md) | Fixed | |
 | [A lost epoch passed for an outage](bugs/a-lost-epoch-passes-for-an-outage.md) | Fixed | |
 | [After a gap of slots, a fragment that had lost counted as part of the log](bugs/a-lost-fragment-counts-as-too-old.md) | Fixed | |
 | [Each new version of the rules gave the tests' seeds other duties](bugs/a-new-version-redraws-the-pinned-seeds.md) | Fixed | |
 | [A sign-off dropped a saved entry, since its holder's notice waited](bugs/a-notice-waits-for-syncs-and-epochs.md) | **Open** | |
+| [A power cut hid a backup that was written into the existing files](bugs/a-power-cut-hides-a-restore-in-place.md) | **Open** | |
 | [Replicas behind published ports were never reached again after a restart](bugs/a-refused-port-is-kept-for-good.md) | Fixed | |
 | [An exchange that served admission paid out money that nobody had](bugs/a-rehearsal-corrupts-the-book.md) | Fixed | |
 | [A restarted replica never caught up on a line that carried the load](bugs/a-replica-fetches-what-the-leader-is-sending.md) | Fixed | |
+| [A small withdrawal was debited and not paid](bugs/a-small-withdrawal-is-debited-and-not-paid.md) | **Open** | |
 | [A leader that was stopped in a long turn did not hand it over](bugs/a-stop-hands-no-long-turn-over.md) | Fixed | |
 | [A disk that was stuck for long dropped statements that are made only once](bugs/a-stuck-disk-drops-a-wish.md) | Fixed | |
+| [A gateway on a thin line held its own users back for seconds](bugs/a-thin-gateway-starves-its-users.md) | **Open** | |
+| [A wish by a time that is over](bugs/a-wish-by-a-time-that-is-over.md) | Fixed | |
+| [An alert's series began with its first error](bugs/an-alert-s-series-began-with-its-first-error.md) | Fixed | |
 | [An entry that cannot run holds its account's nonce](bugs/an-entry-that-cannot-run-holds-a-nonce.md) | Fixed | |
+| [An overload deposes sound leaders](bugs/an-overload-deposes-sound-leaders.md) | **Open** | |
+| [An overload turned admission off](bugs/an-overload-turns-admission-off.md) | Fixed | |
 | [Nothing was archived in a store that knows no `x-amz-checksum-sha256`](bugs/bucket-refuses-the-checksum-header.md) | Fixed | |
 | [A change of provider is no order to the alerts](bugs/change-of-provider-is-no-order-to-the-alerts.md) | Fixed | |
 | [Checking a withdrawal took 2 ms](bugs/checking-a-withdrawal-takes-2-ms.md) | Fixed | |
 | [`tidewater claim` waited in vain once its promise was kept after all](bugs/claim-waits-for-a-kept-promise.md) | Fixed | |
+| [Gateways claim for one fragment at a time](bugs/claims-go-one-fragment-at-a-time.md) | Fixed | |
 | [Claims made at once starved each other](bugs/claims-made-at-once-starve-each-other.md) | Fixed | |
 | [The shipped clients kept an overload alive, or made one](bugs/clients-keep-an-overload-alive.md) | **Open** | |
+| [Clients left a silent gateway late, and some never came back](bugs/clients-leave-a-silent-gateway-late.md) | Fixed | |
 | [Clients misjudged gateways, and blocked their own waits](bugs/clients-misjudge-gateways-and-block-waits.md) | Fixed | |
 | [`cluster new` put a thousand stakes on each node's key, and sponsored everyone](bugs/cluster-new-gives-stakes-away.md) | Fixed | |
 | [Costly calls hang the Ethereum adapter](bugs/costly-calls-hang-the-ethereum-adapter.md) | Fixed | |
+| [A forced Ethereum transaction that waits for room is called dropped](bugs/deferred-forced-transaction-is-null.md) | Fixed | |
 | [The doctor passes faults, and names wrong causes](bugs/doctor-guesses-where-the-node-knows.md) | Fixed | |
 | [The doctor judges the spread of a set that has not begun](bugs/doctor-judges-the-spread-of-a-set-that-has-not-begun.md) | Fixed | |
 | [The doctor tells a replacement node to join](bugs/doctor-tells-a-replacement-node-to-join.md) | Fixed | |
 | [Packets that came twice stalled settlement](bugs/duplicates-stall-settlement.md) | Fixed | |
+| [Early Ethereum nonces beyond 1 MiB fail](bugs/early-ethereum-nonces-beyond-a-mebibyte-fail.md) | **Open** | |
 | [Emptied gateways cut the wait for later blocks to 3 s](bugs/emptied-gateways-cut-the-wait-for-later-blocks.md) | Fixed | |
 | [Ethereum's admission passes hundreds that one payment funds](bugs/ethereum-admission-sets-nothing-aside.md) | Fixed | |
 | [The Ethereum adapter's answers and notices take memory without a bound](bugs/ethereum-answers-take-memory-without-a-bound.md) | **Open** | |
-| [A filter that is polled through an outage is dropped as idle](bugs/ethereum-filter-is-dropped-after-an-outage.md) | **Open** | |
+| [A filter that is polled through an outage is dropped as idle](bugs/ethereum-filter-is-dropped-after-an-outage.md) | Fixed | |
+| [A gas estimate is too low for a block that comes late](bugs/ethereum-gas-runs-out-in-a-late-block.md) | **Open** | |
+| [An Ethereum block's `gasUsed` is not what its receipts add up to](bugs/ethereum-gas-used-is-not-the-receipts-sum.md) | **Open** | |
 | [A decimal quantity in the Ethereum genesis is read as hex](bugs/ethereum-genesis-digits-are-read-as-hex.md) | Fixed | |
 | [Ethereum's reads miss the open block](bugs/ethereum-reads-miss-the-open-block.md) | Fixed | |
+| [Ethers reuses a nonce behind a proxy that rewrites calls](bugs/ethers-is-not-known-behind-a-proxy.md) | Fixed | |
+| [Every start of an attester placed a hold](bugs/every-start-of-an-attester-places-a-hold.md) | **Open** | |
+| [The example's attester falls behind for good](bugs/exchange-attester-falls-behind.md) | **Open** | |
 | [In a takeover in a far region, the dead leader's neighbours closed their users' streams](bugs/far-region-taken-for-a-cut-line.md) | Fixed | |
 | [The feed waited in silence between a dead node and a stuck one](bugs/feed-waits-in-silence.md) | Fixed | |
 | [A final entry is lost with six disks of eight, and its test passed by its seed](bugs/final-entry-lost-with-six-disks.md) | Bound | |
@@ -867,9 +899,13 @@ The last column names later entries that have changed or replaced the fix.
 | [No replica started while an archive's folder hung](bugs/hung-archive-folder-stops-starts.md) | Fixed | |
 | [An archive was never used again after its hung volume was mounted anew](bugs/hung-calls-keep-an-archives-places.md) | Fixed | |
 | [`init` ran beside the note that the key had voted, and deleted it](bugs/init-ignores-a-keys-runs.md) | Fixed | |
+| [After a power cut, the notice of the last receipt waited for a sync](bugs/last-receipt-after-a-power-cut.md) | **Open** | |
 | [A store that shows new objects late was flooded, and called damaged](bugs/late-store-is-flooded.md) | Fixed | |
 | [The live page said that nothing had been sent through a busy gateway](bugs/live-page-calls-a-busy-gateway-idle.md) | Fixed | |
+| [Links that got longer stopped saving for 20 s](bugs/longer-links-stop-saving.md) | Fixed | |
 | [`owner sign` and `sign-off` went ahead although the answer was no](bugs/no-was-taken-for-yes.md) | Fixed | |
+| [One account fills the room for skipped Ethereum transactions](bugs/one-account-fills-the-room-for-skipped-transactions.md) | **Open** | |
+| [One block's logs have no bound](bugs/one-block-of-logs-has-no-bound.md) | **Open** | |
 | [One client, or the vanished, take all of the Ethereum adapter's subscriptions](bugs/one-client-takes-all-ethereum-subscriptions.md) | Fixed | |
 | [One of five could not restart beside a dead replica and a full disk](bugs/one-of-five-restarts-beside-a-full-disk.md) | Fixed | |
 | [Operators are misled about where money is](bugs/operators-are-not-told-where-money-stays.md) | Fixed | |
@@ -880,20 +916,27 @@ The last column names later entries that have changed or replaced the fix.
 | [A proxy on a trusted address lifts all limits in silence](bugs/proxy-on-a-trusted-address-lifts-all-limits.md) | **Open** | |
 | [Replicas pruned to archives that one disk could take with it](bugs/pruned-to-archives-on-one-disk.md) | **Open** | |
 | [Pruning freed nothing where holes cannot be punched](bugs/pruning-frees-nothing-without-holes.md) | Fixed | |
+| [Repeated and stale batches had their signatures checked](bugs/repeated-batches-were-checked-again.md) | Fixed | |
 | [A bucket's new key was never read](bugs/replaced-bucket-key-is-not-read.md) | Fixed | |
 | [Restored replicas forked the ledger before anyone had shown them a block](bugs/restored-replicas-fork-before-anyone-shows-a-block.md) | Bound | |
+| [Restored replicas forked the ledger while the gateways were down](bugs/restored-replicas-fork-while-the-gateways-are-down.md) | **Open** | |
 | [A saved predecessor is called missing during a takeover](bugs/saved-predecessor-called-missing-in-a-takeover.md) | Fixed | |
+| [The send windows of a large set buried the leader](bugs/send-windows-bury-the-leader.md) | **Open** | |
 | [A node without the ledger stayed ready on an old settled log](bugs/settled-log-stands-still-without-the-ledger.md) | Fixed | |
 | [The shipped nginx counted dead streams, and gave an IPv6 client any number](bugs/shipped-nginx-miscounts-connections.md) | Fixed | |
+| [An adapter with a slow clock gives a stale nonce](bugs/slow-clock-gives-a-stale-ethereum-nonce.md) | **Open** | |
 | [In a takeover on slow disks, sound gateways closed their users' streams](bugs/slow-disks-taken-for-a-cut-line.md) | Fixed | |
 | [A slow engine is ready far over ten seconds behind](bugs/slow-ethereum-engine-stays-ready.md) | Fixed | |
 | [The status offered a gateway to spare that only the ledger made spare](bugs/spare-counts-on-a-ledger-that-is-down.md) | Fixed | |
 | [A starting gateway said that it was safe to stop](bugs/starting-gateway-is-safe-to-stop.md) | Fixed | |
+| [Statuses and messages named a false cause, or a command that does not run](bugs/statuses-that-name-a-false-cause.md) | Fixed | |
 | [Steps of the operator's manual do not run as written](bugs/steps-of-the-manual-do-not-run.md) | **Open** | |
 | [Stored payments came back unknown: the client's half](bugs/stored-payments-called-unknown-by-the-client.md) | Fixed | |
 | [A submission ends with no answer, or a false one](bugs/submissions-that-end-with-no-answer.md) | Fixed | |
+| [Takeovers wait for the dead](bugs/takeovers-wait-for-the-dead.md) | **Open** | |
 | [The first budget for retries failed sends that 0.6.0 saved](bugs/the-retry-budget-outlasts-an-outage.md) | Fixed | |
 | [TypeScript could drop an epoch that it had just used](bugs/typescript-drops-an-epoch-in-use.md) | Fixed | |
 | [With uneven zones, losing a quarter of the set stopped the chain for good](bugs/uneven-zones-stop-the-chain.md) | **Open** | |
-| [](bugs/urgent-arrival-refused-for-its-size.md) | Fixed | |
+| [An urgent transaction was refused for its size](bugs/urgent-arrival-refused-for-its-size.md) | Fixed | |
 | [Users' reads of old entries at gateways held up settlement](bugs/users-old-reads-hold-up-settlement.md) | Fixed | |
+| [Viem hears no event behind two adapters](bugs/viem-hears-no-event-behind-two-adapters.md) | **Open** | |
