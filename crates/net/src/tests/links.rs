@@ -264,7 +264,7 @@ fn the_usual_round_trip_is_the_distance_whatever_the_queues() {
 #[test]
 fn the_round_trip_soon_follows_a_delay_of_a_second_and_its_end() {
     let mut world = linked(4);
-    for (delay, seconds) in [(SECOND, 6), (ONE_WAY, 3)] {
+    for (delay, seconds) in [(ONE_WAY, 3), (SECOND, 6), (ONE_WAY, 3)] {
         world.delay = delay;
         for node in [0, 1, 2, 3].repeat(10 * seconds) {
             world.post_stamped(node, &[1, 2, 3].map(|step| (node + step) % 4), Effort::Once, 100);

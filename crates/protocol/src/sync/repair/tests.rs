@@ -427,3 +427,17 @@ fn a_gateway_gets_little_of_the_log_twice_however_late_its_relay_is() {
     let shares = [100, 300, 600, 900, 1_500].map(|late_ms| fetched_beside_a_late_relay(late_ms * MS));
     assert!(shares.iter().all(|share| *share < 0.25), "{shares:?}");
 }
+
+#[test]
+fn a_needless_page_puts_the_next_request_off_unless_the_gateway_has_a_duty() {
+    let duty = *schedule(16).duty(Slot(1)).unwrap();
+    let waits = [(0..16).find(|id| !duty.involves(*id)).unwrap(), duty.witnesses[0]].map(|id| {
+        let holding = |fragments| Follower::gateway(id).extended(fragments, &[0; 128 << 10]);
+        let mut gateway = holding(2);
+        let page = segment(&gateway.chain, gateway.chain.log_after(Position::default()));
+        gateway.chain.certify(&mut gateway.ctx, holding(3).chain.held().clone());
+        let times = first_requests(&mut gateway, |gateway, from| gateway.take(from, &page));
+        times[1] - times[0]
+    });
+    assert!(waits[0] >= 400 && waits[1] <= 100, "{waits:?}");
+}
