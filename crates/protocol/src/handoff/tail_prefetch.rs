@@ -52,7 +52,7 @@ impl TailPrefetch {
     /// A slot that `is_dead` is about to be sealed, even if its leader is heard.
     pub fn tell(&mut self, base: &mut Base, peers: &PeerTable, tip: FragmentId, wish: Slot, is_dead: bool) {
         let Base { ctx, chain, repair, .. } = base;
-        if !(is_dead || ctx.since(self.leader_heard_at) >= SILENCE) || chain.best().header.closing {
+        if !(is_dead || ctx.listened_since(self.leader_heard_at) >= SILENCE) || chain.best().header.closing {
             return;
         }
         let (first, since) = (wish.max(tip.position.slot + 1), ctx.now.saturating_sub(ALIVE_FOR));
