@@ -123,6 +123,7 @@ impl Links {
     }
 
     /// The distance to the peers, in microseconds: two thirds of the links have had a round trip as short as this lately.
+    /// It follows links that have got longer after two seconds, and so it does a queue that never drains in that time.
     pub fn usual_round_trip(&self) -> Option<u64> {
         self.mesh.usual_round_trip
     }
@@ -130,10 +131,5 @@ impl Links {
     /// Whether over three quarters of the peers have stopped acknowledging what this node sends.
     pub fn is_unheard(&self) -> bool {
         self.mesh.is_unheard
-    }
-
-    /// The distance for the last two seconds. It soon shows links that have become longer, and also any queue that lasts.
-    pub fn present_round_trip(&self) -> Option<u64> {
-        self.mesh.present_round_trip
     }
 }
