@@ -217,3 +217,76 @@ So those on duty are at their limit while two fifths of their cores idle, and th
 ## Before the overload rules
 
 The questions: what is left of the tail once takeovers are quicker, what holds a surge at 115,000 a second, and does either change show in turn with 0.6.0? Each needs slow hosts and a machine for every gateway.
+
+All runs here had 71 machines of four cores with IFMA, 20% loss and hedging clients. None had a violation. `cae52f41` is the code before the changes, with its switches off.
+
+| | A killed leader and a liar | 160,000 a second |
+| --- | --- | --- |
+| **The wait** | **36 / 77** | 251,000 refused; 14,000 to 136,000 ordered in a second |
+| The limit | 19 / 28 | |
+| Longest gap | 141 | |
+| *One transaction: the typical one / the slowest 1%* | | |
+| Its gateway reads and checks it | 1.4 | |
+| Its client gives up on a gateway | 0 / **50** | |
+| To the leader | 11.9 | |
+| The leader's cut | 3.7 | |
+| To the witnesses | 11.4 / 15 | |
+| Their sync | 2.3 | |
+| The answer | 5.4 / 18 | |
+
+With no fault, the same machines had 34 / 65. So the tail with faults was the takeovers, and the clients that left the dead leader late.
+
+**The surge was not held at a rate: it collapsed and recovered in waves.** The leader's four cores were 81% busy, and its tunnel 80% at most. Once it fell behind, gateways sent their batches again, it checked each repeat's signatures,
+and its send windows let more in than it could read. Admission took everything, since the log had stood for 80 ms. So we took the repeats and the windows first, and left larger datagrams alone.
+[One deadline](one-deadline.md), [after a takeover](after-a-takeover.md), [crowded hosts](crowded-hosts.md) and [the periods](second-paths-and-periods.md) have each change's own figures.
+
+## With the overload rules
+
+`9131348b` ran in turn with `d1b6244b` on one set of such machines, each under its own lab. The two labs have the same client. Other guests took 3 to 8% of the mean machine's time, and 38 to 59% of the worst one's.
+The code that followed differs in when the pacer caps a window, and in one metric. No run had a violation.
+
+| `control.toml`, 20% loss | Seed 1301 | 1302 | 1303 |
+| --- | --- | --- | --- |
+| `d1b6244b`: p50 / p99 / p99.9 | 40 / 130 / 268 | 37 / 238 / 456 | 40 / 460 / 788 |
+| `9131348b` | 37 / 95 / 189 | 35 / 75 / 150 | 34 / 111 / 281 |
+| Their limits, p99 | 36; 30 | 33; 46 | 39; 51 |
+| The new p99, in limits | **3.2** | 1.6 | **2.2** |
+| Longest gap | 167; 48 | 165; 75 | 148; 85 |
+| Datagrams a second on duty, in thousands | 68; **68** | 67; **77** | 67; **69** |
+| Turns that their leader kept | 74%; **57%** | 70%; 74% | 83%; **48%** |
+
+SURGES
+
+| `9131348b`, seed 1301 | The typical one | The slowest 1% |
+| --- | --- | --- |
+| Its gateway reads and checks it | 2.1 | |
+| Its client gives up on a gateway | 0 | 12 |
+| To the leader | 7.6 | 11 |
+| A handoff, and the leader's cut | 5.3 | 13 |
+| To the witnesses | 10.0 | 11 |
+| Their sync | 2.5 | |
+| The answer | 9.1 | **39** |
+
+| p50 / p99 | Before, the faults | After, the faults | After, the surge (`7ef712c0`) |
+| --- | --- | --- | --- |
+| *One fragment is on the disks of* | | | |
+| half of its witnesses | 12 / 26 | 10 / 20 | 56 / 307 |
+| seven | 16 / 32 | 13 / 30 | 68 / 361 |
+| nine | 24 / 69 | 19 / 145 | 122 / 662 |
+| all ten | 38 / 404 | 60 / 528 | 344 / 1,855 |
+| *Share of all cores: leader, witness, off duty* | | | |
+| Computing | 23, 21, 9% | 23, 20, 8% | 38, 32, 14% |
+| In the kernel | 32, 30, 15% | 29, 27, 16% | 39, 31, 23% |
+| Taken by other guests | 3, 8, 6% | 2, 12, 10% | 2, 4, 4% |
+| Idle, waiting for messages | 37, 36, 67% | 43, 36, 62% | 21, 31, 57% |
+| The loop runs, and waits for a core | 84, 78, 18% | 75, 70, 17% | 91, 76, 17% |
+
+The three columns are from different runs, and the middle one from other hosts. **The last are last for a slower machine:** the quarter that lost most to other guests was the last witness for 28 to 35% of its fragments, and the best half for 2% or less before the change.
+
+**What stands in the way.**
+
+- *The p99 with faults.* The takeovers no longer make most of it. Half of the slowest waits is now the answer: the fragment is saved, and the user's own gateway is slow to say so. A second gateway cannot help until the client hedges.
+- *Datagrams.* Half as many messages [moved the median by 1 ms](second-paths-and-periods.md), and the p99 by less than two runs differ. So we kept the second paths, and the count stayed where it was.
+- *The surge.* The leader's four cores are full: 79% busy, with threads queued for twice the time that there is. It checks every transaction's signature (62% of a core), its loop takes 53%, and the kernel 39% of all four.
+  A leader that is so busy opens its slot 270 to 610 ms late. What is left to try is larger datagrams, and a leader that leaves the signatures to its witnesses, which changes what a bad batch costs.
+- *The price.* More leaders on slow hosts now decline their turn. That shortens the users' waits, but such a gateway earns less.
