@@ -20,7 +20,7 @@ We did not find which commit made 0.6.0 worse than 0.5.0.
 ## Fix
 
 - A link forgets its least round trip once every trip of 2 s has been 25 ms longer. The second estimate, `present`, is gone, and so is `calm_timeout`: a link is backed up by its smoothed round trip.
-- A limited window covers three quarters of any round trip beyond 20 ms, and the ceiling allows two. The limit is no longer stored in the window, so `follow_limit` is gone.
+- The window's ceiling allows two round trips more. The limit is no longer stored in the window, so `follow_limit` is gone.
 - The handoff's timers grow from a round trip of 250 ms on. There, a dead leader is found three times that excess later.
 - Growth fails a trial only if it begins within 1.5 s of the lifting, as a queue's does, or if the delay has passed 300 ms. This is [the variant that was not kept](longer-links-taken-for-a-full-line.md#a-trial-for-each-growth-not-kept), with a bound.
 
@@ -37,7 +37,12 @@ These are single runs, on two cores of a shared machine with IFMA. The first row
 
 The three changes of the second row were not measured apart. In the steep case gateways still decline to lead for a moment, and users wait up to 3 s.
 
+## Sizing a limited window by distance, undone
+
+Both rows above also let a limited window cover three quarters of the round trip. That overran the leader where all lines are thin and far. In `simulate`, 24 overloaded gateways had lines of 8 Mbit/s and round trips of 200 ms.
+The mean trip grew from 1.0 s to 3.6 and 4.6 s in two seeds, and the one takeover became two and four.
+
 ## Tests
 
 `net::links_that_get_longer_in_several_steps_…` was expected to fail, and passes. `links_that_go_on_getting_longer_…`, `a_link_that_has_got_longer_is_not_backed_up` and `the_round_trip_soon_follows_…` are in `net` too.
-`saving` has `a_limit_leaves_a_window_a_third_to_a_half_of_the_line_at_any_distance` and `a_trip_that_the_distance_explains_is_never_too_long`.
+`saving` has `distance_does_not_widen_a_window_that_the_line_limits` and `a_trip_that_the_distance_explains_is_never_too_long`.

@@ -49,8 +49,10 @@ pub struct Uplink {
     pub limit_bytes_per_s: Option<u64>,
     pub unrelayed_bytes: usize,
     pub is_unheard: bool,
-    /// The round trip to a typical gateway, with the wait for a thin line's next send. And how many gateways share a leader.
+    /// See [`crate::NetEstimate`].
     pub round_trip: Span,
+    pub shortest_tick: Span,
+    /// How many gateways share a leader.
     pub gateways: usize,
     /// The rate of the log, which every line has carried.
     pub log_bytes_per_s: u64,

@@ -3,7 +3,7 @@
 //! A window should close only if that shortens the trip, and delay alone does not tell: busy processors and loss lengthen
 //! trips by a tenth of a second, whatever is in flight. So these limits apply.
 //!
-//! - Once its holder's line has run full, the window is at most what that line carries in a set time and most of a round trip.
+//! - Once its holder's line has run full, the window is at most what that line carries in a set time and most of a tick.
 //! - Beyond that it only bounds the queue, as in FAST TCP, with a tolerance above the noise. The quickest round of a slot is
 //!   taken for distance. Past the tolerance the window moves halfway to what would have crossed in the tolerated time, plus
 //!   a step. So it settles where its holder has one step in the queue beyond the tolerance, and holders that share a queue
@@ -67,9 +67,9 @@ impl Terms {
     }
 }
 
-/// By how much the round trip is longer than the terms allow for.
-fn distance(uplink: &Uplink) -> Span {
-    uplink.round_trip.saturating_sub(NEAR)
+/// By how much a round trip, with the wait for a thin line's next send, is longer than the terms allow for.
+fn excess(round_trip: Span, uplink: &Uplink) -> Span {
+    (round_trip + uplink.shortest_tick).saturating_sub(NEAR)
 }
 
 /// Lasts until something that was sent after its start has been saved.
@@ -183,8 +183,11 @@ impl SendWindow {
         self.base_trip + self.terms.tolerance
     }
 
+    /// Distance adds nothing. All gateways' lines may be as thin, and the leader's could not carry the sum of their windows.
     fn line_bytes(&self, uplink: &Uplink) -> usize {
-        uplink.bytes_in(self.terms.line_time + distance(uplink) * 3 / 4).max(LEAST_LINE_BYTES)
+        uplink
+            .bytes_in(self.terms.line_time + excess(uplink.round_trip.min(NEAR), uplink) * 3 / 4)
+            .max(LEAST_LINE_BYTES)
     }
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
@@ -250,8 +253,9 @@ impl SendWindow {
     /// What would be saved in the longest trip, at this round's pace. It needs no round to end, since behind a long queue none
     /// does. No round spans a handoff, so the wait for a takeover does not count, and one pause leaves a quarter at least.
     fn ceiling(&self, now: Moment, trip: Span, uplink: &Uplink) -> usize {
-        let longest_trip =
-            Span::from_micros(self.terms.longest_trip.micros().saturating_add(2 * distance(uplink).micros()));
+        let longest_trip = Span::from_micros(
+            self.terms.longest_trip.micros().saturating_add(2 * excess(uplink.round_trip, uplink).micros()),
+        );
         let waited = trip.min(now.since(self.round.began_at));
         // The line's limit may be a mistake, so it leaves its mark on the window only if trips are too long even so.
         let bytes =
@@ -453,9 +457,9 @@ mod tests {
     }
 
     #[test]
-    fn a_limit_leaves_a_window_a_third_to_a_half_of_the_line_at_any_distance() {
-        let rates = [20, 100, 370, 2_000].map(|ms| bytes_per_s(ms * MS, Some(500_000)));
-        assert!(rates.iter().all(|rate| (160_000..=250_000).contains(rate)), "{rates:?}");
+    fn distance_does_not_widen_a_window_that_the_line_limits() {
+        let windows = [20, 200].map(|ms| bytes_per_s(ms * MS, Some(600_000)) * ms as usize);
+        assert_eq!(windows[0], windows[1]);
     }
 
     #[test]
