@@ -10,11 +10,11 @@
    The pacer took the line to have slowed down, dropped its floor, and cut to the idle rate of 120 to 260 KB/s.
 2. It raises only a limit that is used up. But the window was the limit times 10 ms, and a low limit also lengthens the tick between sends, to 40 ms at 500 KB/s. So the gateway could use a seventh of its limit.
 
-**Fix.** One cut at most halves a measured rate, unless the line has a queue of over 50 ms or keeps dropping what is sent. The window covers the tick as it covers distance, so a gateway can forward over a third of its limit.
-With the second change alone, the test's worst lasting wait was 264 ms. That build had other changes too, which drew the seeds anew.
+**Fix.** One cut at most halves a measured rate, unless the line has a queue of over 50 ms or keeps dropping what is sent.
+Letting the window cover the tick too (`94570864`) is undone: where all lines are thin, the larger windows [overran the leader](longer-links-stop-saving.md#sizing-a-limited-window-by-distance-undone). So the second cause remains.
 We first kept the floor unless there was a queue of 30 ms or a drop (`3bc61f48`), which mended seeds 41 and 46, but not 22. Asking for 50 ms (`40e94cb8`) mended that too.
 But it also kept a floor that had been measured too high, and took seed 47 from 241 to 588 ms.
 
-**Tests.** `net::a_measured_rate_is_more_than_halved_only_for_lasting_drops_or_a_long_queue`, `saving::a_gateway_on_a_thin_line_can_forward_a_third_of_its_limit`
+**Tests.** `net::a_measured_rate_is_more_than_halved_only_for_lasting_drops_or_a_long_queue`
 
 **What is left.** In the other bad seed the gateway took its turn on the thin line, and was deposed.

@@ -59,7 +59,7 @@ impl Context {
         (uplink.unrelayed_bytes, distance.shortest_tick, *loss) = (net.unrelayed_bytes, net.shortest_tick, net.loss);
         uplink.is_unheard = net.is_unheard;
         distance.round_trip = net.round_trip.unwrap_or(distance.round_trip);
-        (uplink.round_trip, uplink.shortest_tick, uplink.gateways) = (distance.round_trip, net.shortest_tick, gateways);
+        (uplink.round_trip, uplink.gateways) = (distance.round_trip, gateways);
         (distance.loss, distance.gateways) = (net.loss, gateways);
     }
 }

@@ -51,7 +51,6 @@ pub struct Uplink {
     pub is_unheard: bool,
     /// See [`crate::NetEstimate`].
     pub round_trip: Span,
-    pub shortest_tick: Span,
     /// How many gateways share a leader.
     pub gateways: usize,
     /// The rate of the log, which every line has carried.

@@ -3,7 +3,7 @@
 //! A window should close only if that shortens the trip, and delay alone does not tell: busy processors and loss lengthen
 //! trips by a tenth of a second, whatever is in flight. So these limits apply.
 //!
-//! - Once its holder's line has run full, the window is at most what that line carries in a set time and most of a tick.
+//! - Once its holder's line has run full, the window is at most what that line carries in a set time.
 //! - Beyond that it only bounds the queue, as in FAST TCP, with a tolerance above the noise. The quickest round of a slot is
 //!   taken for distance. Past the tolerance the window moves halfway to what would have crossed in the tolerated time, plus
 //!   a step. So it settles where its holder has one step in the queue beyond the tolerance, and holders that share a queue
@@ -20,7 +20,7 @@ use tidewater_rules::Slot;
 use crate::uplink::Uplink;
 use tidewater_time::{Moment, MovingAverage, Span};
 
-/// The times of [`Terms`] allow for round trips between gateways up to this, and grow with a longer one.
+/// The longest trip of [`Terms`] allows for round trips between gateways up to this, and grows with a longer one.
 const NEAR: Span = Span::from_ms(20);
 /// What is assumed of a trip before any has been measured.
 const FIRST_TRIP: Span = Span::from_ms(25);
@@ -65,11 +65,6 @@ impl Terms {
         let idle_bytes = self.idle_bytes.min(self.all_idle_bytes / gateways.max(1));
         Terms { idle_bytes, step_bytes: self.step_bytes * idle_bytes / self.idle_bytes, ..self }
     }
-}
-
-/// By how much a round trip, with the wait for a thin line's next send, is longer than the terms allow for.
-fn excess(round_trip: Span, uplink: &Uplink) -> Span {
-    (round_trip + uplink.shortest_tick).saturating_sub(NEAR)
 }
 
 /// Lasts until something that was sent after its start has been saved.
@@ -185,9 +180,7 @@ impl SendWindow {
 
     /// Distance adds nothing. All gateways' lines may be as thin, and the leader's could not carry the sum of their windows.
     fn line_bytes(&self, uplink: &Uplink) -> usize {
-        uplink
-            .bytes_in(self.terms.line_time + excess(uplink.round_trip.min(NEAR), uplink) * 3 / 4)
-            .max(LEAST_LINE_BYTES)
+        uplink.bytes_in(self.terms.line_time).max(LEAST_LINE_BYTES)
     }
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
@@ -254,7 +247,7 @@ impl SendWindow {
     /// does. No round spans a handoff, so the wait for a takeover does not count, and one pause leaves a quarter at least.
     fn ceiling(&self, now: Moment, trip: Span, uplink: &Uplink) -> usize {
         let longest_trip = Span::from_micros(
-            self.terms.longest_trip.micros().saturating_add(2 * excess(uplink.round_trip, uplink).micros()),
+            self.terms.longest_trip.micros().saturating_add(2 * uplink.round_trip.saturating_sub(NEAR).micros()),
         );
         let waited = trip.min(now.since(self.round.began_at));
         // The line's limit may be a mistake, so it leaves its mark on the window only if trips are too long even so.

@@ -53,22 +53,6 @@ fn a_leaders_window_fits_a_slow_line_from_the_start_of_each_slot() {
     }
 }
 
-/// A thin line sends seldom, which lengthens trips. With less of it in use, the pacer would never find a limit to be too low.
-#[test]
-fn a_gateway_on_a_thin_line_can_forward_a_third_of_its_limit() {
-    let mut rig = Rig::voting();
-    let (ctx, send_window) = (&mut rig.base.ctx.saving, &rig.saving.outbox.send_window);
-    for (limit, tick_ms) in [(200_000, 100), (500_000, 40), (1_000_000, 20)] {
-        let (limit_bytes_per_s, round_trip, shortest_tick) = (Some(limit), Some(14 * MS), tick_ms * MS);
-        ctx.follow_network(
-            crate::NetEstimate { limit_bytes_per_s, round_trip, shortest_tick, ..Default::default() },
-            16,
-        );
-        let bytes_per_s = send_window.bytes_after(Span::ZERO, &ctx.uplink) as u64 * 1_000 / (30 + tick_ms);
-        assert!(3 * bytes_per_s >= limit, "{bytes_per_s} of {limit}");
-    }
-}
-
 /// As on crowded machines, where a trip now and then is quick.
 #[test]
 fn slow_trips_that_no_queue_causes_do_not_hold_a_gateway_below_its_load() {
