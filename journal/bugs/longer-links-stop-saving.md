@@ -41,6 +41,7 @@ The three changes of the second row were not measured apart. In the steep case g
 
 Both rows above also let a limited window cover three quarters of the round trip. That overran the leader where all lines are thin and far. In `simulate`, 24 overloaded gateways had lines of 8 Mbit/s and round trips of 200 ms.
 The mean trip grew from 1.0 s to 3.6 and 4.6 s in two seeds, and the one takeover became two and four. Covering only the tick between sends (`828f89a1`) still left 2.7 and 3.0 s.
+With neither (`355174f8`) it is 1.5 s, with one takeover. That build saved a tenth to a fifth less than the one from before, which has other changes too and is not traced.
 
 ## Tests
 
