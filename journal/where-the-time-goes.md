@@ -243,7 +243,7 @@ and its send windows let more in than it could read. Admission took everything, 
 ## With the overload rules
 
 `9131348b` ran in turn with `d1b6244b` on one set of such machines, each under its own lab. The two labs have the same client. Other guests took 3 to 8% of the mean machine's time, and 38 to 59% of the worst one's.
-The code that followed differs in when the pacer caps a window, and in one metric. No run had a violation.
+The code that followed differs in how far the pacer cuts a rate, in the window on a limited line, and in one metric. These six runs had no violation.
 
 | `control.toml`, 20% loss | Seed 1301 | 1302 | 1303 |
 | --- | --- | --- | --- |
@@ -255,7 +255,28 @@ The code that followed differs in when the pacer caps a window, and in one metri
 | Datagrams a second on duty, in thousands | 68; **68** | 67; **77** | 67; **69** |
 | Turns that their leader kept | 74%; **57%** | 70%; 74% | 83%; **48%** |
 
-SURGES
+The next two scenarios had blocks of 2 s, and the surge was cut to 24 s, so that each run would end sooner. The series gave each run a fixed time.
+In all but the first pair of surges, one to four of the 71 machines had not finished by then. So those ten runs have the violation `host_missing`, and lack those machines' users. They have no other violation.
+
+| `long-surge.toml` at 20% loss, `d1b6244b`; `9131348b` | Seed 1311 | 1312 | 1313 |
+| --- | --- | --- | --- |
+| Refused in the end, in thousands of some 1,900 | 310; 110 | 56; 55 | 241; 91 |
+| p50 | 1,716; 204 | 510; 283 | 1,475; 625 |
+| Longest gap | 393; 46 | 154; **379** | 299; 147 |
+
+No surge has a p99, since over 1% were not saved. The new build checked 1.3 to 1.5 submissions for each saved one. A build before it, `7ef712c0`, had 16,000 refused on quieter hosts.
+
+| `mass-return.toml`, `d1b6244b`; `9131348b` | Seed 1321 | 1322 | 1323 |
+| --- | --- | --- | --- |
+| p50 | 94; 45 | 62; 51 | 70; 51 |
+| p99 | 7,438; 225 | 3,604; 269 | 3,310; **1,278** |
+| Its limit | 36; 44 | 31; 64 | 48; 36 |
+| Not saved | 1,552; 0 | 0; 0 | 489; 0 |
+| Longest gap | 848; 58 | 2,953; 134 | 446; **802** |
+| Needless takeovers | 1; 0 | 1; 0 | 0; **1** |
+
+0.6.0 had a p99 of 119 and 300 in this scenario on other machines, with blocks of 12 s. We did not find out whether the hosts or the short blocks made it so much worse here.
+The new build's slowest waits were on the way to the witnesses and in their syncs, for half to two thirds of their length. That, and its needless takeover, are not traced.
 
 | `9131348b`, seed 1301 | The typical one | The slowest 1% |
 | --- | --- | --- |
@@ -290,3 +311,24 @@ The three columns are from different runs, and the middle one from other hosts. 
 - *The surge.* The leader's four cores are full: 79% busy, with threads queued for twice the time that there is. It checks every transaction's signature (62% of a core), its loop takes 53%, and the kernel 39% of all four.
   A leader that is so busy opens its slot 270 to 610 ms late. What is left to try is larger datagrams, and a leader that leaves the signatures to its witnesses, which changes what a bad batch costs.
 - *The price.* More leaders on slow hosts now decline their turn. That shortens the users' waits, but such a gateway earns less.
+
+### On a single machine
+
+The same two builds ran in turn for 10 s, and `fifth-gone` for 40, on an idle machine of 32 threads **without IFMA**. The seeds were 140100 to 140102, after one run to warm the machine. No run had a violation.
+
+| p50 / p99 | `d1b6244b` | `9131348b` | Processor s for a million |
+| --- | --- | --- | --- |
+| `peak` at 20% loss, in memory | 52 / 101, 53 / 106, 67 / 133 | 49 / 94, 50 / 91, 47 / 91 | 706 to 713; 694 to 707 |
+| `lan` | 4.6 / 7.8, 4.6 / 8.4, 4.8 / 9.1 | **5.0 / 9.0, 5.0 / 8.7**, 4.8 / 8.6 | 296 to 305; 302 to 308 |
+| `fifth-gone`, in memory | 44 with 17,499 unsaved, 40 / 194, 40 / 136 | 38 / 120, **5,046 with 562,127 unsaved**, 37 / 113 | 667 to 701; 651 to 717 |
+| `peak`, on disk | 72 / 584, 78 / 268, 71 / 961 | **59 / 760, 67 / 829**, 64 / 733 | 613 to 634; 596 to 602 |
+
+So the processor time has not moved, and `lan` is up to 0.4 ms slower at the median. **Each build fell into a lasting overload in one `fifth-gone` of three, and the new one's was far worse.** That is not traced.
+The machine had no etcd, so that comparison was not repeated.
+
+`scripts/time-clients` ran once on each. Most of its 75 cells moved by under a tenth. These fell by more: `tidewater send` one at a time (109 to 83 a second, and 57 to 51 at 128 KiB), Rust's and TypeScript's `send` at 6,000 bytes
+(6,137 to 5,031, and 300 to 265), and two waits for `final` at 128 KiB (48 to 38, and 16 to 14). One run cannot tell that from noise. The program itself starts no slower.
+
+**What stands in the way** there is still the processor, at 700 s where 450 is the aim. In a profile, signatures take 20% and waking threads 11%, and nothing else stands out. [Huge pages](pages.md) and [cheaper hashes](hashes-and-ciphers.md) were tried.
+
+A rolling upgrade from 0.6.0 to `0befcc64` (`upgrade.toml` from version 7, at 5,000 a second on a busy machine) had no violation, no takeover, and a longest gap of 75 ms.
