@@ -326,7 +326,7 @@ The same two builds ran in turn for 10 s, and `fifth-gone` for 40, on an idle ma
 So the processor time has not moved, and `lan` is up to 0.4 ms slower at the median. **Each build fell into a lasting overload in one `fifth-gone` of three, and the new one's was far worse.** That is not traced.
 The machine had no etcd, so that comparison was not repeated.
 
-`scripts/time-clients` ran once on each. Most of its 75 cells moved by under a tenth. These fell by more: `tidewater send` one at a time (109 to 83 a second, and 57 to 51 at 128 KiB), Rust's and TypeScript's `send` at 6,000 bytes
+`scripts/time-clients` ran once on each. Most of its 72 cells moved by under a tenth. These fell by more: `tidewater send` one at a time (109 to 83 a second, and 57 to 51 at 128 KiB), Rust's and TypeScript's `send` at 6,000 bytes
 (6,137 to 5,031, and 300 to 265), and two waits for `final` at 128 KiB (48 to 38, and 16 to 14). One run cannot tell that from noise. The program itself starts no slower.
 
 **What stands in the way** there is still the processor, at 700 s where 450 is the aim. In a profile, signatures take 20% and waking threads 11%, and nothing else stands out. [Huge pages](pages.md) and [cheaper hashes](hashes-and-ciphers.md) were tried.
